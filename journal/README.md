@@ -21,7 +21,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Replicas are judged by what they sign and do | [audits-on-tops](audits-on-tops.md), [judging-replicas](judging-replicas.md) |
 | The gateway keeps a connection's commands in order, and guesses nothing | [ordered-pipelines](ordered-pipelines.md), [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md) |
 | Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [collections](collections.md), [long-lists](long-lists.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |
-| A backup is a signed snapshot, and bulk jobs resume | [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [incremental-backups](incremental-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
+| A backup is a chain of signed snapshots, and bulk jobs resume | [restore-points](restore-points.md), [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
 | A stream of changes reads the keys that f+1 members list | [change-stream](change-stream.md) |
 | There is one version of the wire, and every release's files are pinned | [one-wire-version](one-wire-version.md), [released-fixtures](released-fixtures.md) |
 | The safety rules have one folder, and the manual is tested | [rules-folder](rules-folder.md), [manual](manual.md), [logging](logging.md), [secrets-in-errors](secrets-in-errors.md) |
@@ -45,4 +45,5 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Generations and decrees | [rotation](rotation.md), [rotation-and-restores](rotation-and-restores.md), [rival-decrees](rival-decrees.md), [revoked-write-backs](revoked-write-backs.md) |
 | Transactions in seven rounds | [transactions](transactions.md) |
 | Timers for batches | [batching-and-hedging](batching-and-hedging.md), [beat](beat.md), [choosing-replicas](choosing-replicas.md), [standing-queues](standing-queues.md) |
+| Backups that index every key | [incremental-backups](incremental-backups.md) |
 | Several versions of the wire | [wire-versions](wire-versions.md) |

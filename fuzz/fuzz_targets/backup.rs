@@ -1,11 +1,11 @@
-//! An edited export, whose lines are also those of a backup's parts, and an edited manifest.
+//! An edited export, and the edited manifest of a backup from before 0.5.0, whose parts have such lines.
 #![no_main]
 
 #[allow(dead_code)]
 #[path = "../../crates/quorate/src/bulk/lines/mod.rs"]
 mod lines;
 #[allow(dead_code)]
-#[path = "../../crates/quorate/src/bulk/manifest.rs"]
+#[path = "../../crates/quorate/src/bulk/backup/manifest.rs"]
 mod manifest;
 
 use std::sync::LazyLock;
@@ -13,16 +13,12 @@ use std::sync::LazyLock;
 use manifest::Manifest;
 use quorate_client::Entry;
 use quorate_client::collections::Data;
-use quorate_client::keys::{Owner, Role};
 use quorate_client::spooled::Whole;
 use quorate_fuzz::Edit;
-use quorate_fuzz::keys::{KEYS, MAP, WRITER};
 
 static SIGNED: LazyLock<(Manifest, Vec<u8>)> = LazyLock::new(|| {
-    let access = Owner::create(&MAP.cluster, &KEYS[WRITER]).unwrap().issue(Role::Reader, None);
-    let (index, period) = (Some(vec!["b".into()]), Some(("1".into(), "2".into())));
-    let manifest = Manifest { keys: 2, parts: vec!["a".into()], index, period };
-    (manifest.clone(), manifest.sign(&access).unwrap())
+    let json = include_bytes!("../../crates/quorate/tests/fixtures/manifest.json");
+    (Manifest::parse(json).unwrap().0, json.to_vec())
 });
 
 fn export() -> Vec<u8> {

@@ -138,7 +138,8 @@ impl Client {
     }
 
     /// A client like it, with a thread and sessions of its own.
-    pub(crate) fn sibling(&self) -> Result<Self, OpenError> {
+    #[doc(hidden)]
+    pub fn sibling(&self) -> Result<Self, OpenError> {
         let options = self.shared.options.clone();
         let Self { shared, .. } = Self::knowing(self.map(), self.access(), options, self.eras())?;
         Ok(Self { shared, ..*self })

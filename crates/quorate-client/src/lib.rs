@@ -49,6 +49,8 @@ pub mod cut;
 pub mod keys;
 pub mod rotation;
 #[doc(hidden)]
+pub mod sorted;
+#[doc(hidden)]
 pub mod spooled;
 
 mod certificate_log;

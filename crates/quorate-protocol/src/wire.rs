@@ -39,7 +39,7 @@ use crate::time::Micros;
 
 /// The one version of the wire that this release speaks, as an application protocol (RFC 7301). A
 /// handshake with any other fails. A release that changes a message raises the number.
-pub const VERSION: &str = "quorate/6";
+pub const VERSION: &str = "quorate/7";
 
 /// The longest message, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
@@ -55,6 +55,9 @@ pub const MAX_FACTS: usize = 256;
 
 /// The most ids in a [`Reply::Listed`]. One ends with the page that takes it past half of [`FRAME_BUDGET`].
 pub const MAX_LISTED_IDS: usize = FRAME_BUDGET / 2 / size_of::<Id>() + MAX_PAGE_RECORDS;
+
+/// How long a [`Request::Hold`] can last.
+pub const LONGEST_HOLD: Micros = crate::time::SECOND;
 
 /// The most keys that a page of a listing covers.
 pub const MAX_PAGE_RECORDS: usize = 1 << 16;
@@ -146,9 +149,9 @@ pub enum Request {
     /// From the operator: takes the replica's lock on signing maps, for as long as the session lasts.
     /// Answered by [`Reply::Status`], or refused as inapplicable while another session has it.
     Lock { request: RequestId },
-    /// From a client: puts off its namespace's writes for up to a second, or ends the hold that this
-    /// session began. Answered by [`Reply::Done`], or refused as inapplicable soon after another.
-    Hold { request: RequestId, is_on: bool },
+    /// From a client: puts off its namespace's writes for this `time`, up to [`LONGEST_HOLD`], or with none ends
+    /// the hold that this session began. Answered by [`Reply::Done`], or refused as inapplicable soon after another.
+    Hold { request: RequestId, time: Micros },
     /// From a client: asks for the replica's [`Reply::Clock`].
     Clock { request: RequestId },
     /// From the operator: reserves the epoch after the replica's for this draft. Answered by

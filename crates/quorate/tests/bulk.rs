@@ -15,11 +15,15 @@ mod live_keys;
 mod long_lists;
 #[path = "bulk/pipes.rs"]
 mod pipes;
+#[path = "bulk/points.rs"]
+mod points;
 #[path = "bulk/resuming.rs"]
 mod resuming;
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/rubbish.rs"]
 mod rubbish;
+#[path = "bulk/selections.rs"]
+mod selections;
 #[path = "bulk/signing.rs"]
 mod signing;
 #[path = "bulk/snapshots.rs"]
@@ -72,6 +76,15 @@ fn succeeds(output: Output) -> String {
 fn fails(output: Output, complaint: &str) {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains(complaint), "{said}");
+}
+
+/// The files of a backup whose names begin with `kind`, in order.
+fn files(directory: &Path, kind: &str) -> Vec<PathBuf> {
+    let all = directory.read_dir().into_iter().flatten().map(Result::unwrap);
+    let own = all.filter(|file| file.file_name().to_string_lossy().starts_with(kind));
+    let mut paths = Vec::from_iter(own.map(|file| file.path()));
+    paths.sort();
+    paths
 }
 
 /// Ordinary keys, and the awkward ones.
@@ -134,11 +147,13 @@ fn plant_a_late_obstacle(cluster: &TestCluster) {
     writer.put(name.unwrap(), "rubbish").wait().unwrap();
 }
 
-/// Adds enough to fill a backup's first part, and gives all that the cluster then holds.
+/// Adds a key to a backup's first range too, and gives all that the cluster then holds.
 fn fill_two_parts(cluster: &TestCluster) -> Contents {
     let client = cluster.client();
-    // JSON takes six bytes for each of these.
-    (0..6).for_each(|n| _ = client.put(format!("large{n}"), vec![1; MAX_VALUE]).wait().unwrap());
+    let first =
+        (0..).map(|n| format!("first{n}")).find(|name| client.id(name).0[..2] < [0, 16][..]);
+    client.put(first.unwrap(), "v").wait().unwrap();
+    (0..5).for_each(|n| _ = client.put(format!("large{n}"), vec![1; MAX_VALUE]).wait().unwrap());
     let mut contents = contents(cluster);
     contents.extend(fill(cluster));
     contents
@@ -284,7 +299,7 @@ fn the_last_line_of_a_key_wins_in_an_import_that_takes_several_clients() {
 }
 
 #[test]
-fn an_interrupted_backup_starts_anew_and_restores_into_a_new_cluster() {
+fn an_interrupted_backup_resumes_and_restores_into_a_new_cluster() {
     let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
     let (expected, here) = (fill_two_parts(&old), new.dir.path());
     let key = quorate_client::keys::Access::load(&credential_file(&old)).unwrap().key.public();
@@ -306,7 +321,7 @@ fn an_interrupted_backup_starts_anew_and_restores_into_a_new_cluster() {
         );
     }
 
-    fails(quorate(&new, here, "restore b --identity other"), "manifest.age");
+    fails(quorate(&new, here, "restore b --identity other"), "not this backup's key");
     fails(quorate(&new, here, "restore b --identity key.pub"), "AGE-SECRET-KEY");
     let secret = fs::read_to_string(here.join("key")).unwrap();
     let pasted = quorate(&new, here, &format!("restore b --identity {}", secret.trim()));
@@ -318,11 +333,15 @@ fn an_interrupted_backup_starts_anew_and_restores_into_a_new_cluster() {
     fails(quorate(&new, here, "restore b --identity utf16"), "not UTF-8");
     fs::write(here.join("key"), format!("\u{feff}# saved on Windows\r\n{}", secret.trim()))
         .unwrap();
-    let second = here.join("b/part-000002.age");
-    let intact = fs::read(&second).unwrap();
-    fs::copy(here.join("b/part-000001.age"), &second).unwrap();
-    fails(quorate(&new, here, restore), "part-000002.age\" is damaged");
-    fs::write(second, intact).unwrap();
+    let parts = files(&here.join("b"), "part-");
+    let (last, intact) = (&parts[parts.len() - 1], fs::read(&parts[parts.len() - 1]).unwrap());
+    fs::copy(&parts[0], last).unwrap();
+    fails(
+        quorate(&new, here, restore),
+        &format!("{}\" is damaged", last.file_name().unwrap().display()),
+    );
+    assert!(contents(&new).is_empty());
+    fs::write(last, intact).unwrap();
     assert!(succeeds(quorate(&new, here, restore)).contains("2010 keys"));
     assert!(contents(&new) == expected);
 

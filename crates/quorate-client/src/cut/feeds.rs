@@ -13,10 +13,11 @@ use quorate_engine::listing::{Ending, Listing, Page, Pass, Witnesses};
 use quorate_net::{Endpoint, Event};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::time::Now;
+use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{Reply, Request, RequestId};
 
 use super::TICK;
+use super::floor::{Claims, Floor};
 use super::views::{Lists, Mentions};
 use crate::driver::client_event;
 use crate::error::Reason;
@@ -40,13 +41,19 @@ pub(super) struct State {
     /// Why a thread has ended.
     pub(super) breakdown: Option<Reason>,
     pub(super) newer_map: Option<Map>,
+    /// Whether the lists can't show all that has changed since the floor.
+    pub(super) has_gap: bool,
     /// How many ids a member may list in this round, beyond twice what an honest one has. A page
     /// that has more waits, so that a liar can't make every round long.
     pub(super) spare: u64,
 }
 
 enum Order {
-    Begin { round: u64, is_held: bool },
+    /// It asks for a hold of this length, if any.
+    Begin {
+        round: u64,
+        hold: Option<Micros>,
+    },
     Take,
     Release,
 }
@@ -55,8 +62,8 @@ enum Order {
 /// a session that is left unread for so long.
 enum Note {
     Page(Page),
-    /// The round's lists are those so far, and these members' are finished.
-    End(Witnesses),
+    /// The round's lists are those so far, and this says which are finished and how.
+    End(Lists),
 }
 
 /// The lists of a round, and what they have said since those of the last.
@@ -78,7 +85,7 @@ impl Feeds {
     /// Begins `round`, in which each list begins at its start. `age` counts the lists that begin.
     pub(super) fn spawn(
         key: &SecretKey,
-        (map, pass): (Map, Pass),
+        (map, pass, floor): (Map, Pass, Option<Floor>),
         (round, age): (u64, Arc<AtomicU32>),
         new_roll: impl Fn() -> Roll<Mentions> + Send + 'static,
     ) -> io::Result<Self> {
@@ -90,6 +97,7 @@ impl Feeds {
             failure: None,
             breakdown: None,
             newer_map: None,
+            has_gap: false,
             spare: u64::MAX,
         }));
         let (shared, (sorter, notes), (giver, taken)) =
@@ -101,7 +109,7 @@ impl Feeds {
         })?;
         let (endpoint, shared, (orders, inbox)) = (Endpoint::new(key)?, state.clone(), channel());
         let thread = Builder::new().name("quorate-feeds".into()).spawn(move || {
-            if let Err(error) = follow(endpoint, (map, pass), &shared, &inbox, &sorter) {
+            if let Err(error) = follow(endpoint, (map, pass, floor), &shared, &inbox, &sorter) {
                 lock(&shared).breakdown = Some(error.into());
             }
         })?;
@@ -112,8 +120,8 @@ impl Feeds {
         lock(&self.state)
     }
 
-    pub(super) fn begin(&self, round: u64, is_held: bool) {
-        self.orders.iter().for_each(|orders| _ = orders.send(Order::Begin { round, is_held }));
+    pub(super) fn begin(&self, round: u64, hold: Option<Micros>) {
+        self.orders.iter().for_each(|orders| _ = orders.send(Order::Begin { round, hold }));
     }
 
     /// Has the round's lists sent to [`Feeds::taken`], as soon as 2f+1 are finished.
@@ -153,10 +161,11 @@ fn sort(
                 let mentions = fingerprints.into_iter().map(|it| Mentions::one(member, it, age));
                 roll.add(ids.into_iter().zip(mentions))?;
             }
-            Note::End(finished) => {
+            Note::End(ended) => {
                 let (age, new_lists) =
                     (age.load(Ordering::SeqCst), std::mem::take(&mut begun).count_ones());
-                let lists = Lists { finished, age, new_lists, ..lock(state).lists.clone() };
+                let Lists { quorum, began_at, .. } = lock(state).lists.clone();
+                let lists = Lists { quorum, began_at, age, new_lists, ..ended };
                 _ = giver.send((lists, std::mem::replace(&mut roll, new_roll())));
             }
         }
@@ -196,12 +205,14 @@ impl Gate {
 
 fn follow(
     mut endpoint: Endpoint,
-    (map, pass): (Map, Pass),
+    (map, pass, floor): (Map, Pass, Option<Floor>),
     state: &Mutex<State>,
     inbox: &Receiver<Order>,
     sorter: &SyncSender<Note>,
 ) -> io::Result<()> {
+    let (timeout, mut round_began, mut claims) = (pass.timeout, 0, Claims::default());
     let mut listing = Listing::new(0, map.clone(), pass).with_fingerprints();
+    floor.iter().for_each(|floor| listing.leave_out_below(floor.lowest(listing.slots())));
     listing.members().for_each(|node| endpoint.connect(node, &map.nodes[&node]));
     let (mut connected, mut gate) = (BTreeSet::new(), Gate::default());
     let (mut requests, mut holds, mut notes) = (Vec::new(), Vec::new(), VecDeque::new());
@@ -209,34 +220,50 @@ fn follow(
     loop {
         let (began, order) = (Now::read().steady, inbox.try_recv());
         let is_over = matches!(order, Err(TryRecvError::Disconnected));
-        let is_on = matches!(order, Ok(Order::Begin { is_held: true, .. }));
-        if is_on || is_over || matches!(order, Ok(Order::Release)) {
-            holds.extend(connected.iter().map(|&node| (node, is_on)));
-        }
+        let hold = match order {
+            Ok(Order::Begin { hold, .. }) => hold,
+            Ok(Order::Release) | Err(TryRecvError::Disconnected) => Some(0),
+            Ok(Order::Take) | Err(TryRecvError::Empty) => None,
+        };
+        holds.extend(connected.iter().filter_map(|&node| Some((node, hold?))));
         match order {
             Ok(Order::Begin { round: next, .. }) => {
-                round = next;
+                (round, round_began) = (next, now);
                 listing.go_on(now);
                 gate.begin_round();
             }
             Ok(Order::Take) => must_end = true,
             Ok(Order::Release) | Err(_) => {}
         }
-        let pages = gate.pass(map.faults(), lock(state).spare);
-        notes.extend(pages.filter_map(|page| listing.handle_page(now, page)).map(Note::Page));
+        let spare = lock(state).spare;
+        for page in gate.pass(map.faults(), spare) {
+            let Some(page) = listing.handle_page(now, page) else { continue };
+            floor.iter().for_each(|floor| claims.note(&page, (floor, listing.slots())));
+            notes.push_back(Note::Page(page));
+        }
         // While the sorter is behind, nothing is asked, and the listing's clock stands still.
         let is_behind = !pass_on(&mut notes, sorter);
         if !is_behind {
             let ending = listing.poll(now, &mut requests);
-            let finished = listing.finished();
-            if must_end && finished.count_ones() as usize >= map.quorum() {
+            let (finished, wait) =
+                (listing.finished() & !claims.passed, timeout.max(now - round_began));
+            let has_gap =
+                floor.as_ref().is_some_and(|it| claims.have_gap((&listing, &map), it, (now, wait)));
+            if must_end && !has_gap && finished.count_ones() as usize >= map.quorum() {
                 must_end = false;
-                notes.push_back(Note::End(finished));
+                let (claims, recovered) = (claims.all(), listing.last_recovery());
+                notes.push_back(Note::End(Lists {
+                    finished,
+                    claims,
+                    recovered,
+                    ..Lists::default()
+                }));
                 pass_on(&mut notes, sorter);
             }
             let mut state = lock(state);
             (state.round, state.lists.finished, state.failure) = (round, finished, None);
             state.has_stragglers = listing.has_stragglers(now);
+            state.has_gap |= has_gap;
             state.listed = listing.attested();
             match ending {
                 Some(Ending::Moved(map)) => state.newer_map = Some(map),
@@ -246,7 +273,7 @@ fn follow(
         }
         // A session's first request is the listing's hello.
         if !is_behind || is_over {
-            let hold = |(node, is_on)| (node, Request::Hold { request: HOLD, is_on });
+            let hold = |(node, time)| (node, Request::Hold { request: HOLD, time });
             requests.extend(holds.drain(..).map(hold));
         }
         requests.drain(..).for_each(|(node, request)| endpoint.send(node, &request));

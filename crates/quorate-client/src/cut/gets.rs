@@ -13,6 +13,7 @@ use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
+use super::increment::Base;
 use super::table::{Review, Writer};
 use super::undecided::Undecided;
 use super::views::{Copy, Row};
@@ -46,6 +47,10 @@ pub(super) struct Gets {
     pub(super) spool: Spool,
     pub(super) decisions: Decisions,
     pub(super) undecided: Undecided,
+    /// Present if only the changes are copied.
+    pub(super) base: Option<Base>,
+    /// The least time that a batch has taken.
+    pub(super) fastest: Micros,
     /// Why the last unreadable record was so.
     pub(super) unreadable: Reason,
     lanes: Lanes,
@@ -61,12 +66,15 @@ impl Gets {
     pub(super) fn new(
         client: &Client,
         settings: &Settings,
+        base: Option<Base>,
         patience: Patience,
     ) -> io::Result<Self> {
         Ok(Self {
             spool: Spool::new(&settings.temp_dir)?,
             decisions: Decisions::default(),
             undecided: Undecided::new(settings.max_ids / 8),
+            base,
+            fastest: Micros::MAX,
             unreadable: Reason::Malformed,
             lanes: Lanes::to_one_group(client, 1),
             room: client.room().count(0),
@@ -77,12 +85,14 @@ impl Gets {
         })
     }
 
-    /// Takes a larger share of a busy cluster, so as to read faster than others write.
-    pub(super) fn hurry(&mut self) {
-        if self.delay < LONGEST_DELAY {
+    /// Takes a larger share of a busy cluster, so as to read faster than others write. Says whether it could.
+    pub(super) fn hurry(&mut self) -> bool {
+        let can_hurry = self.delay < LONGEST_DELAY;
+        if can_hurry {
             self.delay *= 4;
             self.window = Window::new(Now::read().steady, self.delay);
         }
+        can_hurry
     }
 
     /// How many gets may be in flight.
@@ -140,11 +150,12 @@ impl Gets {
                     read => {
                         let found = read.as_ref().ok().and_then(|read| read.found.as_ref());
                         self.window.ended(began, now, found.map_or(0, Vec::len));
+                        self.fastest = self.fastest.min(now - began);
                         let (id, row) = &mut batch.rows[place];
                         if let Ok(Success { source: Some(source), .. }) = &read {
                             self.undecided.note(*id, source, &mut self.spool).map_err(failed)?;
                         }
-                        has_changed |= self.keep(row, read).map_err(failed)?;
+                        has_changed |= self.keep((id, row), read).map_err(failed)?;
                         in_flight -= 1;
                     }
                 }
@@ -179,7 +190,11 @@ impl Gets {
     }
 
     /// Makes a get's result the copy of its id. Says whether that changed the copy.
-    fn keep(&mut self, row: &mut Row, read: Result<Success, Error>) -> io::Result<bool> {
+    fn keep(
+        &mut self,
+        (id, row): (&Id, &mut Row),
+        read: Result<Success, Error>,
+    ) -> io::Result<bool> {
         let read = read.map_err(|error| error.reason().clone());
         self.largest =
             read.as_ref().map_or(0, Success::bytes_read).max(self.largest - self.largest / 16);
@@ -189,7 +204,16 @@ impl Gets {
         {
             return Ok(false);
         }
-        self.replace(row, read)
+        // A write below the floor is no change. If it counted, a liar could list another in every round.
+        let source = read.as_ref().ok().and_then(|it| it.source.filter(|_| it.found.is_some()));
+        let is_old = source
+            .zip(self.base.as_ref())
+            .is_some_and(|(it, base)| it.rank.ballot < base.floor.of(id));
+        match row.copy {
+            Copy::Unchanged if is_old => Ok(false),
+            Copy::Wanted if is_old => self.replace(row, read).map(|_| false),
+            _ => self.replace(row, read),
+        }
     }
 
     /// The same, even if the result is older than the copy.
@@ -201,10 +225,16 @@ impl Gets {
         let noted = read.and_then(|read| {
             let Some((plaintext, source)) = read.found.zip(read.source) else { return Ok(None) };
             let copied = (plaintext.into(), source.origin);
-            self.decisions.note(&copied).map(|()| Some((source.rank, copied)))
+            let body = self.decisions.note(&copied)?;
+            self.base.iter_mut().for_each(|base| base.note(&body));
+            Ok(Some((source.rank, copied)))
         });
         row.copy = match (noted, row.copy) {
-            (Ok(None), Copy::Absent) | (Err(_), Copy::Unreadable) => return Ok(false),
+            (Ok(None), Copy::Unchanged | Copy::Wanted | Copy::Absent) => {
+                row.copy = Copy::Absent;
+                return Ok(false);
+            }
+            (Err(_), Copy::Unreadable) => return Ok(false),
             (Ok(None), _) => Copy::Absent,
             (Err(reason), _) => {
                 self.unreadable = reason;

@@ -5,13 +5,12 @@ use std::io;
 use std::sync::Arc;
 
 use quorate_commands::{List, PageId};
-use quorate_engine::composite::Entry;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::record::Id;
 
+use super::record::Record;
 use super::{Settings, failed};
-use crate::lists::Record;
-use crate::roll::{Facts, Merge, Roll};
+use crate::roll::{Merge, Roll};
 use crate::spool::{Place, Spool};
 use crate::spooled::{Elements, Head, MOST_IN_MEMORY, Whole, join_spooled};
 use crate::{Content, Error};
@@ -19,13 +18,8 @@ use crate::{Content, Error};
 /// Where a page is in the spool, or with no page a head.
 type Kept = Option<(Option<PageId>, Place)>;
 
-impl Facts for Kept {
-    fn absorb(&mut self, later: Self) {
-        *self = later;
-    }
-}
-
-pub(super) struct LongLists {
+/// Keeps them in encrypted temporary files.
+pub struct LongLists {
     spool: Arc<Spool>,
     /// Sorts by slot, with the heads after the pages. It is taken once all have come.
     roll: Option<Roll<Kept>>,
@@ -35,8 +29,9 @@ pub(super) struct LongLists {
     pages: HashMap<PageId, Place>,
 }
 
+#[allow(missing_docs)]
 impl LongLists {
-    pub(super) fn new(settings: &Settings) -> io::Result<Self> {
+    pub fn new(settings: &Settings) -> io::Result<Self> {
         Ok(Self {
             spool: Spool::new(&settings.temp_dir)?.into(),
             roll: Some(Roll::new(settings.max_ids, settings.temp_dir.clone())),
@@ -46,18 +41,15 @@ impl LongLists {
         })
     }
 
-    /// Gives an entry back, unless it is a head or this hidden `record`.
-    pub(super) fn sift(
-        &mut self,
-        entry: Entry,
-        record: Option<Record>,
-    ) -> io::Result<Option<Entry>> {
-        let content = Content { kind: entry.kind, deadline: entry.deadline, bytes: &entry.value };
-        let (slot, page, bytes) = match (record, List::slot_of(&content)) {
-            (Some(Record::Page(page)), _) => (page.slot, Some(page), entry.value),
-            (Some(_), _) => return Ok(None),
-            (None, Some(slot)) => (slot, None, encode(&(&entry.name, content))),
-            (None, None) => return Ok(Some(entry)),
+    /// Gives a record's key, unless it is a head or a page.
+    pub fn sift(&mut self, record: Record) -> io::Result<Option<Whole>> {
+        let (slot, page, bytes) = match record {
+            Record::Absent => return Ok(None),
+            Record::Page(page, bytes) => (page.slot, Some(page), bytes),
+            Record::Key(name, content) => match List::slot_of(&content) {
+                Some(slot) => (slot, None, encode(&(name, content))),
+                None => return Ok(Some(Whole::in_memory(name, content))),
+            },
         };
         self.count += 1;
         let order =
@@ -66,8 +58,8 @@ impl LongLists {
         self.roll.as_mut().expect("no list has been asked for").add([kept]).map(|()| None)
     }
 
-    /// The next list, once every entry has been sifted.
-    pub(super) fn next(&mut self) -> Result<Option<Whole>, Error> {
+    /// The next list, once every record has been sifted.
+    pub fn next_list(&mut self) -> Result<Option<Whole>, Error> {
         let Some((name, head)) = self.next_head().map_err(failed)? else { return Ok(None) };
         let (deadline, Head { name, content, bytes }) = (head.deadline, Head::new(name, head));
         Ok(Some(if bytes <= MOST_IN_MEMORY {

@@ -1,4 +1,5 @@
-//! Copies a namespace as it was at one instant, for `quorate backup` and `quorate export`.
+//! Copies a namespace as it was at one instant, for `quorate export`, or its [changes](Increment) for
+//! `quorate backup`.
 //!
 //! It works in *rounds*. A round reads each member's feed from where the last one stopped, and gets
 //! each id whose copy the lists do not confirm. If those gets change no copy, every key held its
@@ -9,8 +10,12 @@
 //! it has passed by every right clock.
 
 mod feeds;
+mod floor;
 mod gets;
+mod increment;
 mod lists;
+mod overlay;
+mod record;
 mod rounds;
 mod table;
 mod undecided;
@@ -20,13 +25,16 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use quorate_engine::composite::Entry;
+use quorate_engine::composite::{Copied, Entry};
 use quorate_engine::listing::Witnesses;
 use quorate_protocol::record::Id;
 
 use self::gets::Gets;
-use self::lists::LongLists;
-use self::rounds::{Rounds, Stop};
+pub use self::increment::{Increment, Mark};
+pub use self::lists::LongLists;
+pub use self::overlay::Overlay;
+pub use self::record::Record;
+use self::rounds::Rounds;
 use self::views::{Copy, Row};
 use crate::Client;
 use crate::client::Direct;
@@ -58,6 +66,10 @@ pub enum Unavailable {
          a writer's credential"
     )]
     Unfinished,
+    #[error(
+        "deletes may have been dropped since the last copy, or a group has been restored or salvaged"
+    )]
+    Gap,
 }
 
 /// What a copy may use.
@@ -68,12 +80,14 @@ pub struct Settings {
     pub max_ids: usize,
     /// The least time for which it goes on with rounds that get no shorter.
     pub patience: Duration,
+    /// Whether it has one short hold at most, and gives up if that is not enough.
+    pub is_brief: bool,
 }
 
 impl Settings {
     /// The defaults. Their patience has room for four of the longest holds.
     pub fn new(temp_dir: PathBuf) -> Self {
-        Self { temp_dir, max_ids: 900_000, patience: Duration::from_secs(35) }
+        Self { temp_dir, max_ids: 900_000, patience: Duration::from_secs(35), is_brief: false }
     }
 }
 
@@ -97,20 +111,48 @@ fn share_before(id: Id) -> f64 {
     u128::from_be_bytes(id.0) as f64 / u128::MAX as f64
 }
 
-/// The keys of a namespace at one instant. It gives an error for each unreadable record, and goes on.
-pub struct Cut {
+fn failed(error: io::Error) -> Error {
+    Error::NotApplied(error.into())
+}
+
+/// What rounds have copied, in the order of the ids.
+struct Rows {
     client: Client,
     rows: Merge<Row>,
     gets: Gets,
-    /// They come after the other keys.
-    lists: LongLists,
     /// Keys with no deadline don't need the clocks.
     clock_error: Option<Error>,
     last: Id,
 }
 
-fn failed(error: io::Error) -> Error {
-    Error::NotApplied(error.into())
+impl Rows {
+    fn new(client: &Client, Rounds { table, gets, times, .. }: Rounds) -> Result<Self, Error> {
+        let (client, rows) = (client.clone(), table.into_rows().map_err(failed)?);
+        Ok(Self { client, rows, gets, clock_error: times.err(), last: Id([0; _]) })
+    }
+
+    fn next(&mut self) -> Result<Option<(Id, Copy)>, Error> {
+        let next = self.rows.next().transpose().map_err(failed)?;
+        Ok(next.map(|(id, row)| (id, row.copy)).inspect(|it| self.last = it.0))
+    }
+
+    fn read(&self, copy: Copy) -> Result<Option<Copied>, Error> {
+        match copy {
+            Copy::Absent | Copy::Unchanged => Ok(None),
+            Copy::Unreadable => Err(Error::NotApplied(self.gets.unreadable.clone())),
+            Copy::Write { origin, place, .. } => {
+                Ok(Some((self.gets.spool.read(place).map_err(failed)?.into(), origin)))
+            }
+            Copy::Forgotten | Copy::Wanted => unreachable!("such a row is got in its round"),
+        }
+    }
+}
+
+/// The keys of a namespace at one instant. It gives an error for each unreadable record, and goes on.
+pub struct Cut {
+    rows: Rows,
+    /// They come after the other keys.
+    lists: LongLists,
 }
 
 impl Cut {
@@ -121,52 +163,39 @@ impl Cut {
         settings: &Settings,
         progress: impl FnMut(u64, f64),
     ) -> Result<Result<Self, Unavailable>, Error> {
-        let timeout = Duration::from_micros(client.timeout_micros());
-        let patience = Patience { began: Instant::now(), timeout };
-        let rounds = Rounds::new(client, settings, patience);
+        let rounds = Rounds::new(client, settings, None);
         match rounds.and_then(|mut rounds| rounds.run(progress).map(|()| rounds)) {
-            Ok(Rounds { table, gets, times, .. }) => {
-                let rows = table.into_rows().map_err(failed)?;
-                let (client, last) = (client.clone(), Id([0; _]));
+            Ok(rounds) => {
                 let lists = LongLists::new(settings).map_err(failed)?;
-                Ok(Ok(Self { client, rows, gets, lists, clock_error: times.err(), last }))
+                Ok(Ok(Self { rows: Rows::new(client, rounds)?, lists }))
             }
-            Err(Stop::Moved(_)) => unreachable!("the rounds go on under a new map"),
-            Err(Stop::Unavailable(why)) => Ok(Err(why)),
-            Err(Stop::Failed(error)) => Err(error),
+            Err(stop) => stop.outcome().map(Err),
         }
     }
 
     /// The share of the records that it has given, from 0 to 1.
     pub fn progress(&self) -> f64 {
-        share_before(self.last)
+        share_before(self.rows.last)
     }
 
     fn next_entry(&mut self) -> Result<Option<Whole>, Error> {
-        while let Some((id, row)) = self.rows.next().transpose().map_err(failed)? {
-            self.last = id;
-            let stored = match row.copy {
-                Copy::Absent => continue,
-                Copy::Unreadable => return Err(Error::NotApplied(self.gets.unreadable.clone())),
-                Copy::Write { origin, place, .. } => {
-                    (self.gets.spool.read(place).map_err(failed)?.into(), origin)
-                }
-                Copy::Forgotten => unreachable!("a forgotten row is got in its round"),
-            };
-            let resolved = self.gets.decisions.resolve(id, stored).map_err(Error::NotApplied)?;
-            let Some(entry) = Entry::of(&Direct(&self.client), id, resolved)? else { continue };
-            match (entry.deadline, &self.clock_error) {
+        while let Some((id, copy)) = self.rows.next()? {
+            let Some(stored) = self.rows.read(copy)? else { continue };
+            let Rows { client, gets, clock_error, .. } = &self.rows;
+            let resolved = gets.decisions.resolve(id, stored).map_err(Error::NotApplied)?;
+            let Some(entry) = Entry::of(&Direct(client), id, resolved)? else { continue };
+            match (entry.deadline, clock_error) {
                 (Some(_), Some(error)) => return Err(error.clone()),
-                (Some(deadline), None) if self.gets.decisions.has_passed(deadline) => {}
+                (Some(deadline), None) if gets.decisions.has_passed(deadline) => {}
                 _ => {
-                    let record = self.client.lists().record(&entry.name);
-                    if let Some(entry) = self.lists.sift(entry, record).map_err(failed)? {
-                        return Ok(Some(Whole::InMemory(entry)));
+                    let Some(record) = Record::of(client, entry)? else { continue };
+                    if let Some(whole) = self.lists.sift(record).map_err(failed)? {
+                        return Ok(Some(whole));
                     }
                 }
             }
         }
-        self.lists.next()
+        self.lists.next_list()
     }
 }
 

@@ -13,10 +13,13 @@ use quorate_engine::transactions::resolve::receipt_keys;
 use quorate_engine::transactions::status::State;
 use quorate_protocol::map::{GroupId, Map, SlotSet};
 use quorate_protocol::record::Id;
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::wire::LONGEST_HOLD;
 
 use super::feeds::Feeds;
+use super::floor::Floor;
 use super::gets::Gets;
+use super::increment::Base;
 use super::table::{AllLists, Table};
 use super::undecided::Fate;
 use super::views::{Copy, Mentions};
@@ -37,6 +40,9 @@ const SPARE: u64 = 4096;
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// Rounds ask for holds once they are this short, or have stopped getting shorter.
 const SHORT_ROUND: Duration = Duration::from_millis(50);
+/// A brief copy's hold lasts this long, or this many of the quickest round trips if that is longer.
+const BRIEF_HOLD: Micros = 230 * MILLISECOND;
+const TRIPS_A_HOLD: Micros = 12;
 /// Clocks that leave a deadline in doubt for longer than this take most of a hold.
 const LONG_DOUBT: Duration = Duration::from_millis(500);
 /// It gives up only after this many rounds that were no shorter than the one before.
@@ -48,6 +54,17 @@ pub(super) enum Stop {
     Moved(Map),
     Unavailable(Unavailable),
     Failed(Error),
+}
+
+impl Stop {
+    /// That of rounds which have given up.
+    pub(super) fn outcome(self) -> Result<Unavailable, Error> {
+        match self {
+            Self::Moved(_) => unreachable!("the rounds go on under a new map"),
+            Self::Unavailable(why) => Ok(why),
+            Self::Failed(error) => Err(error),
+        }
+    }
 }
 
 impl<E: Into<Reason>> From<E> for Stop {
@@ -72,6 +89,13 @@ pub(super) struct Rounds<'a> {
     /// The clocks, as they were just before the last round began.
     pub(super) times: Result<Times, Error>,
     timed_at: Instant,
+    /// The wall clock at that moment, and that round's lists.
+    pub(super) began_at: Micros,
+    lists: AllLists,
+    /// The least time that a round's lists have taken.
+    fastest: Micros,
+    /// When a brief copy's hold began, and when it ends.
+    hold: Option<(Micros, Micros)>,
 }
 
 fn read_clocks(client: &Client) -> Result<Times, Error> {
@@ -83,8 +107,10 @@ impl<'a> Rounds<'a> {
     pub(super) fn new(
         client: &'a Client,
         settings: &'a Settings,
-        patience: Patience,
+        base: Option<Base>,
     ) -> Result<Self, Stop> {
+        let timeout = Duration::from_micros(client.timeout_micros());
+        let patience = Patience { began: Instant::now(), timeout };
         Ok(Self {
             client,
             settings,
@@ -94,10 +120,68 @@ impl<'a> Rounds<'a> {
             age: Arc::default(),
             time_per_get: LEAST_TIME_PER_GET,
             table: Table::new(&settings.temp_dir, settings.max_ids as u64 / 8),
-            gets: Gets::new(client, settings, patience)?,
+            gets: Gets::new(client, settings, base, patience)?,
             times: read_clocks(client),
             timed_at: Instant::now(),
+            began_at: 0,
+            lists: AllLists::new(),
+            fastest: Micros::MAX,
+            hold: None,
         })
+    }
+
+    /// The floor for the changes after the last round, given the one that it had.
+    pub(super) fn raise(&self, floor: &Floor) -> Floor {
+        floor.raised(&self.map, &self.lists)
+    }
+
+    /// Finds a floor, and copies nothing.
+    pub(super) fn first_floor(mut self) -> Result<Floor, Stop> {
+        self.lists = loop {
+            self.open_feeds(0)?;
+            match self.take_claims() {
+                Err(Stop::Moved(map)) => self.map = map,
+                lists => break lists?,
+            }
+        };
+        let recovered = self.lists.values().filter_map(|it| it.recovered).max();
+        Ok(self.raise(&Floor::lowest_after(recovered)))
+    }
+
+    /// A liar among the first 2f+1 lists could hold the floor down, so it waits a little for the others.
+    fn take_claims(&self) -> Result<AllLists, Stop> {
+        let began = Instant::now();
+        self.wait_for_lists(0)?;
+        let grace = 2 * began.elapsed() + LEAST_GRACE;
+        while began.elapsed() < grace && self.groups.values().any(|it| it.state().has_stragglers) {
+            std::thread::sleep(TICK);
+        }
+        Ok(self.take_lists(0)?.0)
+    }
+
+    fn begin_round(&mut self, round: u64, is_held: bool) {
+        let now = Now::read();
+        let hold = self.hold.map_or(LONGEST_HOLD, |(_, end)| end.saturating_sub(now.steady));
+        self.began_at = now.wall;
+        self.groups.values().for_each(|feeds| feeds.begin(round, is_held.then_some(hold)));
+    }
+
+    /// Whether a brief copy's next round is held. It spends its hold only on short rounds, or on the shortest that
+    /// it can reach.
+    fn holds_briefly(&mut self, took: Duration, has_stalled: bool) -> bool {
+        let trip = self.fastest.min(self.gets.fastest);
+        let length = trip.saturating_mul(TRIPS_A_HOLD).clamp(BRIEF_HOLD, LONGEST_HOLD);
+        let is_short = took < Duration::from_micros(length / 4);
+        if self.hold.is_none() && (is_short || has_stalled && !self.gets.hurry()) {
+            let now = Now::read().steady;
+            self.hold = Some((now, now + length));
+        }
+        self.hold.is_some()
+    }
+
+    /// Whether a brief copy's hold has been over for as long as it had lasted.
+    fn has_missed_its_hold(&self) -> bool {
+        self.hold.is_some_and(|(began, end)| Now::read().steady > end + (end - began))
     }
 
     /// Brings the times up to now. Reading the clocks would take a part of a hold, so under one it
@@ -116,6 +200,7 @@ impl<'a> Rounds<'a> {
     /// Begins `round` with new lists from every member of every group.
     fn open_feeds(&mut self, round: u64) -> Result<(), Stop> {
         self.groups.clear();
+        self.began_at = Now::read().wall;
         let (layout, access) = (&self.map.layout, self.client.access());
         let firsts =
             BTreeMap::from_iter(layout.slots.iter().enumerate().rev().map(|(n, &it)| (it, n)));
@@ -133,7 +218,9 @@ impl<'a> Rounds<'a> {
             };
             let (start, temp_dir) = ((round, self.age.clone()), self.settings.temp_dir.clone());
             let new_roll = move || Roll::new(max_ids, temp_dir.clone());
-            let feeds = Feeds::spawn(&access.key, (self.map.clone(), pass), start, new_roll)?;
+            let floor = self.gets.base.as_ref().map(|it| it.floor.clone());
+            let feeds =
+                Feeds::spawn(&access.key, (self.map.clone(), pass, floor), start, new_roll)?;
             self.groups.insert(group, feeds);
         }
         Ok(())
@@ -160,13 +247,13 @@ impl<'a> Rounds<'a> {
             // Rounds with no times have fixed no instant.
             has_changed = !matches!(ended, Ok(false)) || self.times.is_err();
             match ended {
-                Ok(false) if doubt > 0 => {
+                Ok(false) if doubt > 0 && self.gets.base.is_none() => {
                     let doubt = Duration::from_micros(doubt);
                     std::thread::sleep(doubt.saturating_sub(began.elapsed()));
                     wasted += doubt.min(patience / LEAST_SETBACKS);
                     why = if doubt > LONG_DOUBT { Unavailable::Clock } else { why };
                     self.update_times(true);
-                    self.groups.values().for_each(|feeds| feeds.begin(round + 1, is_held));
+                    self.begin_round(round + 1, is_held);
                     continue;
                 }
                 Ok(false) => match self.follow_undecided_writes()? {
@@ -190,7 +277,9 @@ impl<'a> Rounds<'a> {
             self.table.compact(&self.map, if is_held { 12 } else { 0 })?;
             let took = began.elapsed();
             let has_shrunk = |share| previous.is_none_or(|it| took < it.mul_f64(share));
-            if previous.is_some() && (took < SHORT_ROUND || !has_shrunk(0.75)) {
+            if previous.is_some() && self.settings.is_brief {
+                is_held = self.holds_briefly(took, !has_shrunk(0.75));
+            } else if previous.is_some() && (took < SHORT_ROUND || !has_shrunk(0.75)) {
                 is_held = true;
                 self.gets.hurry();
             }
@@ -200,7 +289,7 @@ impl<'a> Rounds<'a> {
             if !has_shrunk(0.9) || newer_map.is_some() {
                 wasted += took.min(patience / LEAST_SETBACKS);
             }
-            if wasted >= patience {
+            if wasted >= patience || self.has_missed_its_hold() {
                 return Err(Stop::Unavailable(why));
             }
             self.update_times(is_held);
@@ -210,7 +299,7 @@ impl<'a> Rounds<'a> {
                 (self.map, is_held) = (map, false);
                 self.open_feeds(round + 1)?;
             } else {
-                self.groups.values().for_each(|feeds| feeds.begin(round + 1, is_held));
+                self.begin_round(round + 1, is_held);
             }
         }
         Ok(())
@@ -286,17 +375,21 @@ impl<'a> Rounds<'a> {
             count = so_far;
             progress(so_far, share);
         };
-        let mut review = self.table.review(&self.map, &lists, mentions)?;
+        self.fastest = self.fastest.min(listing.as_micros() as Micros);
+        let wanted = self.gets.base.as_mut().map(|it| std::mem::take(&mut it.wanted));
+        let mut review =
+            self.table.review(&self.map, &lists, (mentions, wanted.unwrap_or_default()))?;
         let mut got = self.table.writer(&self.map)?;
         let has_changed = self.gets.run(&mut review, &mut got, progress).map_err(Stop::Failed)?;
         self.table.add([review.confirmed, got])?;
+        self.lists = lists;
         if count > FEW_AT_RISK {
             self.time_per_get =
                 LEAST_TIME_PER_GET.max((began.elapsed() - listing).div_f64(count as f64));
         }
         tracing::debug!(round, ?listing, took = ?began.elapsed(), count, "a snapshot's round ended");
         self.check()?;
-        Ok(has_changed)
+        Ok(has_changed || self.gets.base.as_ref().is_some_and(|it| !it.wanted.is_empty()))
     }
 
     fn check(&self) -> Result<(), Stop> {
@@ -304,6 +397,9 @@ impl<'a> Rounds<'a> {
         let states = Vec::from_iter(self.groups.values().map(Feeds::state));
         for state in &states {
             state.breakdown.clone().map_or(Ok(()), Err)?;
+            if state.has_gap {
+                return Err(Stop::Unavailable(Unavailable::Gap));
+            }
             map = state.newer_map.as_ref().filter(|it| it.epoch() > map.epoch()).unwrap_or(map);
         }
         if map.epoch() > self.map.epoch() { Err(Stop::Moved(map.clone())) } else { Ok(()) }

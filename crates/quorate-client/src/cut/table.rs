@@ -13,7 +13,7 @@ use quorate_engine::listing::Witnesses;
 use quorate_protocol::map::{GroupId, Map};
 use quorate_protocol::record::Id;
 
-use super::views::{Age, Lists, Mentions, Row};
+use super::views::{Age, Copy, Lists, Mentions, Row};
 use crate::roll::{Merge, Sorted};
 use crate::spool::{Place, Spool};
 
@@ -161,6 +161,7 @@ pub(super) struct Review<'a> {
     lists: &'a AllLists,
     mentions: Merge<Mentions>,
     finders: Vec<Finder>,
+    wanted: Vec<Id>,
     pub(super) confirmed: Writer,
 }
 
@@ -187,14 +188,17 @@ impl Table {
         at_risk.map(|(_, members)| members.count).sum()
     }
 
-    /// Begins a pass over the ids of `fresh`, and the rows that `lists` do not uphold. Every row of
-    /// the pass must come back through [`Table::add`].
+    /// Begins a pass over the ids of `fresh`, those that are `wanted`, and the rows that `lists` do not uphold.
+    /// Every row of the pass must come back through [`Table::add`].
     pub(super) fn review<'a>(
         &mut self,
         map: &Map,
         lists: &'a AllLists,
-        mut fresh: Vec<Sorted<Mentions>>,
+        (mut fresh, mut wanted): (Vec<Sorted<Mentions>>, Vec<Id>),
     ) -> io::Result<Review<'a>> {
+        wanted.sort_unstable();
+        wanted.dedup();
+        fresh.push(Box::new(wanted.clone().into_iter().map(|id| Ok((id, Mentions::default())))));
         let shared = Rc::new(lists.clone());
         for run in &mut self.runs {
             let at_risk = run.classes.extract_if(|class, _| !upholds(lists, *class));
@@ -209,8 +213,8 @@ impl Table {
             let rows = rows.filter(move |row| !row.as_ref().is_ok_and(&is_upheld));
             fresh.push(Box::new(rows.map(|row| row.map(|(id, _)| (id, Mentions::default())))));
         }
-        let finders = self.finders();
-        Ok(Review { lists, mentions: Merge::new(fresh)?, finders, confirmed: self.writer(map)? })
+        let (finders, confirmed) = (self.finders(), self.writer(map)?);
+        Ok(Review { lists, mentions: Merge::new(fresh)?, finders, wanted, confirmed })
     }
 
     /// The newest is first.
@@ -283,7 +287,10 @@ impl Review<'_> {
         while let Some((id, fresh)) = self.mentions.next().transpose()? {
             let lists = &self.lists[&self.confirmed.map.layout.group_of(&id)];
             let mut row = self.find(id, lists, &fresh)?;
-            if !lists.judge(&mut row, fresh) {
+            if matches!(row.copy, Copy::Unchanged) && self.wanted.binary_search(&id).is_ok() {
+                row.copy = Copy::Wanted;
+            }
+            if !lists.judge(&mut row, fresh) || matches!(row.copy, Copy::Wanted) {
                 return Ok(Some((id, row)));
             }
             self.confirmed.push(id, &row)?;

@@ -3,8 +3,8 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_engine::listing::Witnesses;
-use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_engine::listing::{AllBounds, Witnesses};
+use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::record::Fingerprint;
 use smallvec::{SmallVec, smallvec};
 
@@ -28,7 +28,11 @@ pub(super) enum Verdict {
 /// What the last get of an id found.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) enum Copy {
+    /// No get has shown that it differs from the base. With no base, it is absent.
     #[default]
+    Unchanged,
+    /// It is about to be got, whatever the lists say.
+    Wanted,
     Absent,
     Unreadable,
     Write {
@@ -136,6 +140,10 @@ pub(super) struct Lists {
     pub(super) age: Age,
     /// How many lists have begun since the last round.
     pub(super) new_lists: u32,
+    /// The bounds under which each member's list last reached its end.
+    pub(super) claims: Vec<AllBounds>,
+    /// The era of the last restore or salvage that a member has shown.
+    pub(super) recovered: Option<Era>,
 }
 
 impl Lists {

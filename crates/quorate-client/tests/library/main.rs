@@ -11,6 +11,7 @@ mod collections;
 mod crowds;
 mod executors;
 mod expiry;
+mod increments;
 mod lies;
 mod list_transactions;
 mod long_lists;

@@ -162,11 +162,11 @@ fn catch_up(reader: &Client, mut cursor: Option<Cursor>) -> (Option<Cursor>, Vec
 }
 
 /// Holds back the commit of a transaction on `keys`, and loses its tidying.
-struct LateCommit {
-    keys: [Id; 2],
-    may_commit: Arc<AtomicBool>,
+pub struct LateCommit {
+    pub keys: [Id; 2],
+    pub may_commit: Arc<AtomicBool>,
     /// Present once the commit has come.
-    held: Option<Vec<quorate_member::Event>>,
+    pub held: Option<Vec<quorate_member::Event>>,
 }
 
 impl Meddler for LateCommit {

@@ -88,11 +88,11 @@ impl Decisions {
         self.soonest = deadlines.into_iter().filter(is_open).chain(self.soonest).min();
     }
 
-    /// Takes in the copy's newest write of any key.
-    pub fn note(&mut self, (plaintext, origin): &Copied) -> Result<(), Reason> {
+    /// Takes in the copy's newest write of any key, and gives it decoded.
+    pub fn note(&mut self, (plaintext, origin): &Copied) -> Result<Body, Reason> {
         let Plaintext { space, name, body } =
             Plaintext::decode(plaintext, *origin).ok_or(Reason::Malformed)?;
-        match (space, &*name, body) {
+        match (space, &*name, &body) {
             (Space::Status, &[0, record], _) => {
                 self.records.insert(record, Status::decode(record, plaintext, *origin));
             }
@@ -105,7 +105,7 @@ impl Decisions {
             }
             (.., Body::Plain(it) | Body::OldIntent(_, it)) => self.note_deadlines(it.deadline()),
         }
-        Ok(())
+        Ok(body)
     }
 
     /// Finds the status records that were too corrupted to be noted. `copy` gives the plaintext of a name in

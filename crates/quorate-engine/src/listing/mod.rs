@@ -117,7 +117,8 @@ struct Member {
     listed_under: Option<AllBounds>,
 }
 
-type AllBounds = Arc<[(SlotSet, Bounds)]>;
+/// A member's bounds. A slot has the first that name it.
+pub type AllBounds = Arc<[(SlotSet, Bounds)]>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {

@@ -10,10 +10,9 @@ use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::Storage;
-use quorate_protocol::time::{Micros, SECOND};
-use quorate_protocol::wire::{Refusal, Reply, Request, RequestId};
+use quorate_protocol::time::Micros;
+use quorate_protocol::wire::{LONGEST_HOLD, Refusal, Reply, Request, RequestId};
 
-const LONGEST: Micros = SECOND;
 /// After a hold, its credential has none for this many times as long. So any credential may ask, and
 /// a thief can't use up a backup's holds.
 const REST: Micros = 9;
@@ -50,7 +49,7 @@ impl<S: Storage> Replica<S> {
         &mut self,
         (session, request): (SessionId, RequestId),
         Holder { namespace, key }: Holder,
-        is_on: bool,
+        time: Micros,
     ) -> Outcome {
         let (Holds { active, resting }, now) = (&mut self.serving.inbound.holds, self.now.steady);
         resting.values_mut().for_each(|keys| keys.retain(|_, until| now < *until));
@@ -58,12 +57,12 @@ impl<S: Storage> Replica<S> {
         let must_wait =
             |keys: &BTreeMap<_, _>| keys.contains_key(&key) || keys.len() >= MAX_RESTING;
         match active.get_mut(&namespace) {
-            Some(hold) if !is_on && hold.session == session => hold.until = now,
-            None if is_on && resting.get(&namespace).is_some_and(must_wait) => {
+            Some(hold) if time == 0 && hold.session == session => hold.until = now,
+            None if time > 0 && resting.get(&namespace).is_some_and(must_wait) => {
                 return Err(Refusal::Inapplicable.into());
             }
-            None if is_on => {
-                let (until, writes) = (now + LONGEST, Vec::new());
+            None if time > 0 => {
+                let (until, writes) = (now + time.min(LONGEST_HOLD), Vec::new());
                 active
                     .insert(namespace, Hold { session, key, began: now, until, writes, bytes: 0 });
             }

@@ -231,7 +231,7 @@ impl<S: Storage> Replica<S> {
                 cursor,
                 with_fingerprints,
             ),
-            Request::Hold { request, is_on } => self.set_hold((session, request), holder, is_on),
+            Request::Hold { request, time } => self.set_hold((session, request), holder, time),
             Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
                 Ok(self.serving.audits.add((session, request), namespace, challenges)?)
             }

@@ -12,7 +12,7 @@ use crate::writes::Writer;
 const MOMENT: Micros = 100 * MILLISECOND;
 
 fn hold(group: &mut Group, caller: Caller, is_on: bool) -> bool {
-    group.send(caller, Request::Hold { request: 1, is_on });
+    group.send(caller, Request::Hold { request: 1, time: if is_on { Micros::MAX } else { 0 } });
     group.run(MOMENT);
     matches!(group.answers(caller).last(), Some(Reply::Done { .. }))
 }
@@ -49,6 +49,18 @@ fn a_hold_delays_one_namespace_until_its_own_session_ends_it() {
     hold(&mut group, other, false);
     assert!(!is_written(&mut group, held));
     hold(&mut group, backup, false);
+    assert!(is_written(&mut group, held));
+}
+
+#[test]
+fn a_hold_whose_session_falls_silent_ends_at_the_time_that_it_asked_for() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let backup = writer.call(&mut group, 0);
+    group.send(backup, Request::Hold { request: 1, time: 3 * MOMENT / 2 });
+    let held = write(&mut group, &writer, 0);
+    assert!(!is_written(&mut group, held));
+    group.run(MOMENT);
     assert!(is_written(&mut group, held));
 }
 

@@ -145,7 +145,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
                 signature: Some(draft().signature),
             },
         ),
-        ("hold", Request::Hold { request, is_on: true }),
+        ("hold", Request::Hold { request, time: 1 }),
         ("clock", Request::Clock { request }),
         ("ping", Request::Ping),
         ("release", Request::Release { request, epoch: 3, number: 9 }),

@@ -52,7 +52,7 @@ struct Job<'a> {
     writer: Writer<'a>,
     changes: Changes,
     /// A pipe has none, since it can't be read twice.
-    checkpoint: Option<Checkpoint<'a>>,
+    checkpoint: Option<Checkpoint>,
     /// The era of the last restore or salvage, for the checkpoint.
     recovered: Option<Era>,
 }

@@ -1,25 +1,18 @@
 //! The commands that move a whole namespace: list, export, import, backup, check-backup and restore.
 
-mod archive;
 mod backup;
 mod changes;
-mod check;
 mod checkpoint;
-mod chunks;
 mod digest;
-mod directory;
 mod expired;
 mod export;
-mod folder;
 mod import;
-mod index;
 mod lines;
 mod list;
-mod manifest;
 mod output;
 mod partial;
-mod present;
 mod restore;
+mod shard;
 mod source;
 
 use std::sync::Arc;
@@ -45,7 +38,7 @@ pub(crate) enum Command {
     Import(import::Import),
     BackupKey(backup::BackupKey),
     Backup(backup::Backup),
-    CheckBackup(check::CheckBackup),
+    CheckBackup(backup::CheckBackup),
     Restore(restore::Restore),
 }
 
@@ -108,6 +101,11 @@ impl Progress {
     /// Hides the bar while `print` runs.
     fn aside<T>(&self, print: impl FnOnce() -> T) -> T {
         self.0.suspend(print)
+    }
+
+    fn show_slots(&self, done: usize, all: usize) {
+        self.0.set_position((done * Self::STEPS as usize / all) as u64);
+        self.0.set_message(format!("{done} slots"));
     }
 
     fn show(&self, keys: u64, share: f64) {

@@ -1,6 +1,8 @@
-//! Reads a namespace for `list`, `export` and `backup`.
+//! Reads a namespace for the bulk commands.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use quorate_client::cut::{Cut, Settings};
@@ -11,7 +13,7 @@ use serde_json::Value;
 use super::Progress;
 use crate::output::{count, note, say};
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Copy, Debug, clap::Args)]
 pub(super) struct Reading {
     /// Leave out records that don't decrypt, such as a thief may have written, instead of stopping
     #[arg(long)]
@@ -19,7 +21,7 @@ pub(super) struct Reading {
 }
 
 /// Temporary files go to `$TMPDIR`, or else to `scratch`.
-fn temp_dir(scratch: &Path) -> Result<PathBuf> {
+pub(super) fn temp_dir(scratch: &Path) -> Result<PathBuf> {
     let Some(dir) = std::env::var_os("TMPDIR").filter(|dir| !dir.is_empty()) else {
         return Ok(scratch.into());
     };
@@ -27,15 +29,61 @@ fn temp_dir(scratch: &Path) -> Result<PathBuf> {
     Ok(dir.into())
 }
 
+/// Names the option that would get past the error, if one does.
+pub(super) fn explain(error: Error) -> anyhow::Error {
+    let is_unreadable = error.reason().is_unreadable_record();
+    let error = anyhow::Error::from(error);
+    if is_unreadable {
+        error.context("a record is unreadable; --skip-unreadable leaves out such records")
+    } else {
+        error
+    }
+}
+
+/// Counts the records that a job has left out, and says so as it goes.
+#[derive(Default)]
+pub(super) struct Skipped(AtomicU64);
+
+impl Skipped {
+    fn say(records: u64) {
+        if records > 0 {
+            note(format_args!("Left out {}.", count(records as usize, "unreadable record")));
+        }
+    }
+
+    pub(super) fn add(&self, records: u64) {
+        Self::say(records);
+        self.0.fetch_add(records, Relaxed);
+    }
+
+    /// The same, for records that may be the ones which it has counted.
+    pub(super) fn add_again(&self, records: u64) {
+        Self::say(records);
+        self.0.fetch_max(records, Relaxed);
+    }
+
+    pub(super) fn add_to(&self, summary: &mut Value) {
+        if let records @ 1.. = self.0.load(Relaxed) {
+            summary["skipped"] = records.into();
+        }
+    }
+}
+
 impl Reading {
+    /// Fails with the error, unless it is that of a record to leave out.
+    pub(super) fn skip(self, error: Error) -> Result<()> {
+        let is_skipped = self.skip_unreadable && error.reason().is_unreadable_record();
+        if is_skipped { Ok(()) } else { Err(explain(error)) }
+    }
+
+    pub(super) fn tolerate(self, scan: Scan) -> Scan {
+        if self.skip_unreadable { scan.skip_unreadable() } else { scan }
+    }
+
     /// Reads each key at its own moment, and only the head of a long list.
     pub(super) fn scan(&self, client: &Client, scratch: &Path) -> Result<Source> {
         let scan = client.scan().heads_only().temp_dir(temp_dir(scratch)?);
-        Ok(self.source(Reader::Scan(if self.skip_unreadable {
-            scan.skip_unreadable()
-        } else {
-            scan
-        })))
+        Ok(self.source(Reader::Scan(self.tolerate(scan))))
     }
 
     /// Reads every key as it was at one instant.
@@ -66,15 +114,7 @@ pub(super) struct Source {
 
 impl Source {
     pub(super) fn next(&mut self) -> Result<Option<Whole>> {
-        let entry = self.read().map_err(|error| {
-            let is_unreadable = error.reason().is_unreadable_record();
-            let error = anyhow::Error::from(error);
-            if is_unreadable {
-                error.context("a record is unreadable; --skip-unreadable leaves out such records")
-            } else {
-                error
-            }
-        })?;
+        let entry = self.read().map_err(explain)?;
         self.keys += u64::from(entry.is_some());
         Ok(entry)
     }
@@ -129,8 +169,6 @@ impl Source {
 
 impl Drop for Source {
     fn drop(&mut self) {
-        if let skipped @ 1.. = self.skipped() {
-            note(format_args!("Left out {}.", count(skipped as usize, "unreadable record")));
-        }
+        Skipped::say(self.skipped());
     }
 }

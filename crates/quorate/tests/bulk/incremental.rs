@@ -1,7 +1,7 @@
 //! Backups that store only what has changed since another.
 
 use std::os::unix::fs::MetadataExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::*;
 
@@ -11,10 +11,22 @@ fn backup(cluster: &TestCluster, here: &Path, arguments: &str) -> Output {
 
 /// The bytes of the parts that no other backup shares.
 fn own_bytes(directory: &Path) -> u64 {
-    let files = directory.read_dir().unwrap().map(Result::unwrap);
-    let parts = files.filter(|file| file.file_name().to_string_lossy().starts_with("part-"));
-    let sizes = parts.map(|part| part.metadata().unwrap());
+    let sizes = files(directory, "part-").into_iter().map(|part| part.metadata().unwrap());
     sizes.filter(|part| part.nlink() == 1).map(|part| part.len()).sum()
+}
+
+/// Makes a backup on which another would store nothing. The last ten seconds' writes are always read again.
+fn settled_backup(cluster: &TestCluster, here: &Path, name: &str) {
+    let began = Instant::now();
+    loop {
+        succeeds(backup(cluster, here, name));
+        if files(&here.join(name), "part-0000000001").is_empty() {
+            return;
+        }
+        fs::remove_dir_all(here.join(name)).unwrap();
+        assert!(began.elapsed() < 4 * cluster::PATIENCE, "the watermark is stuck");
+        std::thread::sleep(Duration::from_secs(1));
+    }
 }
 
 /// Restores a backup of `from` into the emptied namespace of `to`, twice, since that must resume.
@@ -30,7 +42,7 @@ fn each_backup_of_a_chain_restores_alone_to_its_own_state() {
     let (old, new) = (TestCluster::start(2), TestCluster::start(1));
     let (first, here, client) = (fill(&old), new.dir.path(), old.client());
     succeeds(quorate(&old, here, "backup-key key"));
-    succeeds(backup(&old, here, "0"));
+    settled_backup(&old, here, "0");
     let full = own_bytes(&here.join("0"));
 
     client.put("user/1", "changed").wait().unwrap();
@@ -38,15 +50,17 @@ fn each_backup_of_a_chain_restores_alone_to_its_own_state() {
     client.delete("user/2").wait().unwrap();
     futures_executor::block_on(client.expire("user/3", Some(Duration::from_secs(3600)))).unwrap();
     let second = contents(&old);
-    assert!(succeeds(backup(&old, here, "1 --base 0")).contains("stores 3 keys"));
+    assert!(succeeds(backup(&old, here, "1 --base 0")).contains("stores 4 changes"));
     assert!(own_bytes(&here.join("1")) < full / 100);
 
-    // Both go back to lines that the first backup's parts still have.
+    // Both go back to values that the first backup's parts still have.
     client.put("user/1", "balance 1").wait().unwrap();
     client.put("user/2", "balance 2").wait().unwrap();
     client.delete("created").wait().unwrap();
-    assert!(succeeds(backup(&old, here, "2 --base 1")).contains("stores 2 keys"));
-    assert!(succeeds(backup(&old, here, "3 --base 2")).contains("stores 0 keys"));
+    for (name, base) in [("2", "1"), ("3", "2")] {
+        succeeds(backup(&old, here, &format!("{name} --base {base}")));
+        assert!(own_bytes(&here.join(name)) < full / 100);
+    }
     delete_all(&old);
     succeeds(backup(&old, here, "4 --base 3"));
 
@@ -61,12 +75,12 @@ fn each_backup_of_a_chain_restores_alone_to_its_own_state() {
 }
 
 #[test]
-fn an_interrupted_one_starts_anew_on_any_base() {
+fn an_interrupted_one_is_not_its_base_and_resumes_with_or_without_it() {
     let (old, new) = (TestCluster::start(2), TestCluster::start(1));
     let here = new.dir.path();
     fill(&old);
     succeeds(quorate(&old, here, "backup-key key"));
-    succeeds(backup(&old, here, "base"));
+    settled_backup(&old, here, "base");
     let client = old.client();
     (0..60).for_each(|n| _ = client.put(format!("user/{n}"), "changed").wait().unwrap());
     let expected = contents(&old);
@@ -74,9 +88,10 @@ fn an_interrupted_one_starts_anew_on_any_base() {
     for line in ["resumed --base base", "anew --base base"] {
         fails(backup(&old, here, line), "unreadable");
     }
+    fails(quorate(&old, here, "check-backup anew --identity key"), "not a finished backup");
 
     let said = succeeds(backup(&old, here, "resumed --base base --skip-unreadable"));
-    assert!(said.contains("stores 60 keys"), "{said}");
+    assert!(said.contains("stores 61 changes"), "{said}");
     succeeds(backup(&old, here, "anew --skip-unreadable"));
     for name in ["base", "resumed", "anew"] {
         assert_eq!(restored(&old, &new, here, name) == expected, name != "base", "{name}");
@@ -99,19 +114,18 @@ fn a_base_that_is_damaged_or_anothers_is_refused() {
         "another backup key",
     );
 
-    let while_damaged = |file: &str, action: &dyn Fn() -> Output| {
-        let intact = fs::read(here.join(file)).unwrap();
-        fs::write(here.join(file), &intact[1..]).unwrap();
-        fails(action(), file);
-        fs::write(here.join(file), intact).unwrap();
+    let while_damaged = |name: &str, action: &dyn Fn() -> Output| {
+        for file in files(&here.join(name), "").iter().filter(|it| !it.ends_with("step-0000000000"))
+        {
+            let intact = fs::read(file).unwrap();
+            fs::write(file, &intact[1..]).unwrap();
+            fails(action(), file.strip_prefix(here).unwrap().to_str().unwrap());
+            fs::write(file, intact).unwrap();
+        }
     };
-    for file in ["base/inventory", "base/index-000001.bin", "base/part-000001.age"] {
-        while_damaged(file, &|| backup(&ours, here, "next --base base"));
-    }
+    while_damaged("base", &|| backup(&ours, here, "next --base base"));
     succeeds(backup(&ours, here, "next --base base"));
     let check = || quorate(&ours, here, "check-backup next --identity key");
-    for file in ["next/index-000001.bin", "next/part-000001.age"] {
-        while_damaged(file, &check);
-    }
+    while_damaged("next", &check);
     assert!(succeeds(check()).contains("Checked 1 key"));
 }

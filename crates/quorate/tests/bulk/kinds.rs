@@ -23,7 +23,7 @@ fn entries(cluster: &TestCluster) -> Vec<Entry> {
     entries
 }
 
-fn rotate(cluster: &TestCluster) {
+pub fn rotate(cluster: &TestCluster) {
     let here = cluster.dir.path();
     cluster.owner.save(&here.join("owner")).unwrap();
     let own = quorate_client::keys::Access::load(&credential_file(cluster)).unwrap().key.public();

@@ -118,12 +118,12 @@ fn an_overwriting_restore_gives_the_backups_state_and_a_merge_keeps_other_keys()
 fn a_damaged_backup_replaces_and_deletes_nothing() {
     let cluster = paid_since_the_backup();
     let script = "quorate put balance 100; quorate backup c --base b --recipient key.pub
-        quorate put balance 5; quorate put later 1; rm c/part-000002.age";
+        quorate put balance 5; quorate put later 1; rm c/part-0000000000-*";
     succeeds(shell(&cluster, script));
     let before = contents(&cluster);
     for option in ["--overwrite", "--merge"] {
         let restore = format!("quorate restore c --identity key {option}");
-        fails(shell(&cluster, &restore), "part-000002.age");
+        fails(shell(&cluster, &restore), "c/part-");
         assert_eq!(contents(&cluster), before);
     }
 }

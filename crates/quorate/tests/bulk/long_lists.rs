@@ -7,9 +7,9 @@ use quorate_client::collections::{self, Data, List};
 
 use super::*;
 
-/// JSON takes six bytes for each of these, so its line has over 70 MB.
+/// It takes over 17 MB.
 fn long_list(first: &str) -> quorate_client::Content {
-    let elements = [first.into()].into_iter().chain((0..1200).map(|_| vec![1; 10_000]));
+    let elements = [first.into()].into_iter().chain((0..1750).map(|_| vec![1; 10_000]));
     Data::List(elements.collect()).encode().unwrap()
 }
 
@@ -27,8 +27,7 @@ fn a_list_that_is_longer_than_a_part_is_backed_up_and_restored() {
     assert!(contents(&new) == contents(&old));
 
     client.put_whole("changed", long_list("other")).wait().unwrap();
-    let said = succeeds(quorate(&old, here, "backup second --base first --recipient key.pub"));
-    assert!(said.contains("It stores 1 key,"), "{said}");
+    succeeds(quorate(&old, here, "backup second --base first --recipient key.pub"));
     let restore = format!(
         "restore second --overwrite --allow-other-namespace --identity key{}",
         signer(&old)

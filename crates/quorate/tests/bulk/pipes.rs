@@ -194,7 +194,7 @@ fn a_backup_that_is_process_1_stops_on_sigterm() {
     unshare.args("--config client.toml backup b --recipient key.pub".split(' '));
     let mut parent = unshare.current_dir(&here).stderr(Stdio::null()).spawn().unwrap();
     let began = Instant::now();
-    while !here.join("b/checkpoint").exists() {
+    while !here.join("b").exists() {
         assert!(began.elapsed() < cluster::PATIENCE && parent.try_wait().unwrap().is_none());
         std::thread::sleep(Duration::from_millis(10));
     }

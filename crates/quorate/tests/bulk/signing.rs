@@ -98,13 +98,13 @@ fn a_readers_backup_is_checked_with_no_cluster() {
     assert_eq!(summary["keys"], count);
     assert!(summary["signer"] == reader && summary["namespace"] == namespace, "{summary}");
 
-    let part = here.join("b/part-000001.age");
+    let part = files(&here.join("b"), "part-").remove(0);
     let mut bytes = fs::read(&part).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(&part, bytes).unwrap();
     fails(offline(here, &check), "is damaged");
     fs::remove_file(&part).unwrap();
-    fails(offline(here, &check), "part-000001.age");
+    fails(offline(here, &check), part.file_name().unwrap().to_str().unwrap());
 }
 
 #[test]
@@ -114,11 +114,21 @@ fn a_backup_does_not_sign_the_parts_that_another_credential_left() {
     succeeds(quorate(&cluster, here, "backup-key key"));
     plant_a_late_obstacle(&cluster);
     fails(quorate(&cluster, here, BACKUP), "unreadable");
-    let left = fs::read(here.join("b/part-000001.age")).unwrap();
+    let left = files(&here.join("b"), "");
 
     use_new_credential(&cluster, Role::Reader);
-    succeeds(quorate(&cluster, here, &format!("{BACKUP} --skip-unreadable")));
-    assert!(fs::read(here.join("b/part-000001.age")).unwrap() != left);
+    let backup = format!("{BACKUP} --skip-unreadable");
+    fails(quorate(&cluster, here, &backup), "not made with this credential");
+    // The files are put among those of an unfinished backup of its own.
+    fs::rename(here.join("b"), here.join("other")).unwrap();
+    fails(quorate(&cluster, here, BACKUP), "unreadable");
+    files(&here.join("b"), "range-").iter().for_each(|range| fs::remove_file(range).unwrap());
+    let left = Vec::from_iter(left.iter().filter(|path| !path.ends_with("step-0000000000")));
+    for path in &left {
+        fs::copy(here.join("other").join(path.file_name().unwrap()), path).unwrap();
+    }
+    succeeds(quorate(&cluster, here, &backup));
+    left.iter().for_each(|path| fs::remove_file(path).unwrap());
     let said = succeeds(quorate(&cluster, here, "check-backup b --identity key"));
     assert!(said.contains(&format!("Checked {count} keys")), "{said}");
 }

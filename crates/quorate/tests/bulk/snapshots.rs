@@ -16,7 +16,7 @@ use serde_json::Value;
 use super::cluster::{Meddled, Meddler, Server};
 use super::*;
 
-const ACCOUNTS: usize = 50;
+pub const ACCOUNTS: usize = 50;
 
 /// Refuses every request for a hold.
 #[derive(Default)]
@@ -73,6 +73,18 @@ fn members(cluster: &mut TestCluster, group: GroupId) -> impl Iterator<Item = &m
     cluster.servers.iter_mut().filter(move |server| keys.contains(&server.node.key))
 }
 
+/// Gives each of two groups one kind of liar.
+pub fn start_liars(cluster: &mut TestCluster) {
+    for (group, hides) in
+        Vec::from_iter(cluster.map.layout.groups.keys().copied().zip([true, false]))
+    {
+        let liar =
+            move |it| Meddled(it, Liar { unheld: Unheld::default(), hides, has_ended: Vec::new() });
+        members(cluster, group).next().unwrap().start(liar);
+    }
+    cluster.wait_until_voting();
+}
+
 /// Runs `action` while f+1 members of a group refuse holds.
 fn while_a_group_holds_nothing(cluster: &mut TestCluster, action: impl FnOnce(&TestCluster)) {
     let first = cluster.map.layout.slots[0];
@@ -86,7 +98,7 @@ fn number(bytes: &[u8]) -> i64 {
 }
 
 /// Moves 1 from one account to another. An account that is absent has 0.
-fn transfer(client: &Client, accounts: [usize; 2]) -> bool {
+pub fn transfer(client: &Client, accounts: [usize; 2]) -> bool {
     let key = |n| Declared { name: format!("account{n}").into(), may_write: true, required: None };
     let change = |contents: &mut [Option<Content>]| {
         for (content, amount) in contents.iter_mut().zip([-1, 1]) {
@@ -97,7 +109,7 @@ fn transfer(client: &Client, accounts: [usize; 2]) -> bool {
     client.transact_declared(accounts.map(key).into(), change).wait().is_ok()
 }
 
-fn put_all(client: &Client, prefix: &str, count: usize, value: &[u8]) {
+pub fn put_all(client: &Client, prefix: &str, count: usize, value: &[u8]) {
     for numbers in Vec::from_iter(0..count).chunks(((4 << 20) / value.len()).min(2000)) {
         let puts =
             Vec::from_iter(numbers.iter().map(|n| client.put(format!("{prefix}{n}"), value)));
@@ -111,7 +123,7 @@ fn parse(export: &[u8]) -> Contents {
     lines.map(Result::unwrap).map(|line| (field(&line, "key"), field(&line, "value"))).collect()
 }
 
-fn numbers(copy: &Contents, prefix: &str, count: usize) -> Vec<i64> {
+pub fn numbers(copy: &Contents, prefix: &str, count: usize) -> Vec<i64> {
     let value = |n| copy.get(format!("{prefix}{n}").as_bytes()).map_or(0, |it| number(it));
     (0..count).map(value).collect()
 }
@@ -132,14 +144,7 @@ fn export_around(cluster: &TestCluster, meanwhile: impl FnOnce()) -> Output {
 fn copies_under_load_and_liars_are_states_that_existed() {
     const STEPS: usize = 8;
     let mut cluster = TestCluster::start(2);
-    for (group, hides) in
-        Vec::from_iter(cluster.map.layout.groups.keys().copied().zip([true, false]))
-    {
-        let liar =
-            move |it| Meddled(it, Liar { unheld: Unheld::default(), hides, has_ended: Vec::new() });
-        members(&mut cluster, group).next().unwrap().start(liar);
-    }
-    cluster.wait_until_voting();
+    start_liars(&mut cluster);
     let (here, target) = (cluster.dir.path(), TestCluster::start(1));
     put_all(&cluster.client(), "other", 5000, b"0");
     succeeds(quorate(&cluster, here, "backup-key key"));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate::dev::NodeEntry;
 use quorate_client::Client;
 
-use crate::harness::{Dev, empty, eventually};
+use crate::harness::{Background, Dev, empty, eventually};
 use crate::rotation::restores::{copy, restore};
 
 pub const SHORT_GRACE: &str = "--replica-tuning grace_seconds=1";
@@ -215,4 +215,34 @@ fn a_salvage_takes_no_dropped_key_from_restored_old_owners() {
 #[test]
 fn a_salvage_gives_up_no_leftovers_on_one_members_word() {
     salvage_beside_leftovers(3, |_| true);
+}
+
+#[test]
+fn a_backup_that_follows_copies_every_key_again_after_a_restore_of_the_disks() {
+    let mut dev = Dev::start("--gateways 0");
+    let run = |dev: &Dev, line: &str| dev.run(line).ok();
+    ["backup-key key", "put kept 1"].iter().for_each(|line| _ = run(&dev, line));
+    dev.stop();
+    dev.manifest().nodes.iter().for_each(copy);
+    dev.resume("");
+    ["put erased 1", "backup b --recipient key.pub"].iter().for_each(|line| _ = run(&dev, line));
+    let check = |dev: &Dev| dev.run("check-backup b --identity key --json").json();
+    let before = check(&dev)["points"][0]["time"].as_str().unwrap().to_owned();
+    // The grace stays long, so that only the restore can end the chain.
+    dev.stop();
+    for node in dev.manifest().nodes {
+        restore(&node);
+        empty(&node.runtime_dir);
+    }
+    dev.resume("");
+    eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+
+    let mut follow = dev.command("backup b --recipient key.pub --follow --every 1s");
+    let _backup = Background::start(&mut follow, &dev.path("log"));
+    eventually("it has another point", || check(&dev)["points"][1].is_object());
+    assert_eq!(check(&dev)["keys"], 1);
+    assert_eq!(
+        dev.run(&format!("check-backup b --identity key --json --at {before}")).json()["keys"],
+        2
+    );
 }

@@ -173,7 +173,10 @@ fn an_import_that_is_resumed_after_a_restore_does_not_call_an_erased_key_changed
 fn paused_backup(dev: &Dev, reader: &str) -> Background {
     dev.pids().into_iter().for_each(|pid| signal(pid, Signal::STOP));
     let job = Background::start(&mut dev.command(&format!("{reader} {BACKUP}")), &dev.path("log"));
-    eventually("the backup has begun", || dev.path("b/checkpoint").exists());
+    eventually("the backup has opened its directory", || {
+        let open = fs::read_dir(format!("/proc/{}/fd", job.0.id())).unwrap().flatten();
+        open.flat_map(|it| fs::read_link(it.path())).any(|path| path.ends_with("b"))
+    });
     signal(job.0.id(), Signal::STOP);
     dev.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
     job
@@ -188,33 +191,45 @@ fn a_backup_whose_directory_is_renamed_finishes_there() {
     let mut first = paused_backup(&dev, reader);
     let renamed = fs::rename(dev.path("b"), dev.path("previous"));
     let second = dev.run(&format!("{reader} {BACKUP}"));
-    let manifest = fs::read(dev.path("b/manifest.age"));
+    let names = || Vec::from_iter(dev.path("b").read_dir().unwrap().map(|it| it.unwrap().path()));
+    let own = names();
     signal(first.0.id(), Signal::CONT);
     renamed.unwrap();
     second.ok();
     assert!(first.0.wait().unwrap().success());
-    assert!(fs::read(dev.path("b/manifest.age")).unwrap() == manifest.unwrap());
+    assert_eq!(names(), own);
     for name in ["b", "previous"] {
         dev.run(&format!("{reader} check-backup {name} --identity key")).ok();
     }
 }
 
-/// Runs a restore, and `meanwhile` once that has listed the namespace and asks for `part`.
-fn restore_around(dev: &Dev, part: &str, meanwhile: &[&str]) -> (bool, String) {
-    let (part, aside) = (dev.path(part), dev.path("aside"));
+/// Runs a restore, and `meanwhile` as that asks for its range's part. It does so once before it lists the namespace,
+/// and again after that.
+fn restore_around(dev: &Dev, has_listed: bool, meanwhile: &[&str]) -> (bool, String) {
+    let mut paths = dev.path("b").read_dir().unwrap().map(|it| it.unwrap().path());
+    let part = paths.find(|it| it.to_string_lossy().contains("part-0000000000")).unwrap();
+    let (aside, bytes) = (dev.path("aside"), fs::read(&part).unwrap());
+    let make_pipe = || mknodat(CWD, &part, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0).unwrap();
     fs::rename(&part, &aside).unwrap();
-    mknodat(CWD, &part, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0).unwrap();
+    make_pipe();
     let mut restore = Background::start(&mut dev.command(RESTORE), &dev.path("log"));
     let mut pipe = File::options().write(true).open(&part).unwrap();
+    if has_listed {
+        fs::remove_file(&part).unwrap();
+        make_pipe();
+        pipe.write_all(&bytes).unwrap();
+        drop(pipe);
+        pipe = File::options().write(true).open(&part).unwrap();
+    }
     fs::rename(&aside, &part).unwrap();
     meanwhile.iter().for_each(|line| _ = dev.run(line).ok());
     eventually("the session has expired", || dev.run("get session").code == 1);
-    pipe.write_all(&fs::read(&part).unwrap()).unwrap();
+    pipe.write_all(&bytes).unwrap();
     drop(pipe);
     (restore.0.wait().unwrap().success(), fs::read_to_string(dev.path("log")).unwrap())
 }
 
-/// Leaves a backup with `session` in its first part and two more keys in its second, and a
+/// Leaves a backup with `session` in its range and two more keys in its last step, and a
 /// namespace with `session` alone.
 fn half_restored() -> Dev {
     half_restored_after("put session s")
@@ -232,7 +247,7 @@ fn half_restored_after(put: &str) -> Dev {
 #[test]
 fn a_restore_resumes_while_its_keys_expire() {
     let dev = half_restored_after("put session s --ttl 45s");
-    let (succeeded, said) = restore_around(&dev, "b/part-000001.age", &["get session"]);
+    let (succeeded, said) = restore_around(&dev, true, &["get session"]);
     assert!(succeeded, "{said}");
     assert_eq!(values(&dev, ["balance", "late"]), ["100", "1"]);
 }
@@ -242,7 +257,7 @@ fn no_key_that_comes_or_goes_hides_a_foreign_value_from_a_restore() {
     let dev = half_restored();
     dev.run("put balance 250").ok();
     let meanwhile = ["expire session 1ms", "put late 1"];
-    let (succeeded, said) = restore_around(&dev, "b/part-000002.age", &meanwhile);
+    let (succeeded, said) = restore_around(&dev, false, &meanwhile);
     assert!(!succeeded && said.contains("--overwrite"), "{said}");
     assert_eq!(values(&dev, ["balance"]), ["250"]);
 }
@@ -261,7 +276,7 @@ fn an_overwriting_restore_puts_a_key_that_already_has_its_value() {
 fn a_restore_does_not_replace_a_key_that_is_written_after_its_check() {
     let dev = half_restored();
     let meanwhile = ["expire session 1ms", "put balance 250"];
-    let (succeeded, said) = restore_around(&dev, "b/part-000002.age", &meanwhile);
+    let (succeeded, said) = restore_around(&dev, true, &meanwhile);
     assert!(!succeeded && said.contains("--overwrite"), "{said}");
     assert_eq!(values(&dev, ["balance"]), ["250"]);
 }

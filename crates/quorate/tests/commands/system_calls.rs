@@ -26,7 +26,12 @@ fn left_unsynced(dev: &Dev, line: &str) -> BTreeSet<String> {
     let mut changes = 0;
     for call in fs::read_to_string(dev.path("trace")).unwrap().lines() {
         if call.contains(" fsync(") {
-            unsynced.remove(call.split(['<', '>']).nth(1).unwrap());
+            let [start, path, ..] = call.split(['<', '>']).collect::<Vec<_>>()[..] else {
+                panic!()
+            };
+            unsynced.remove(path);
+            // A backup names its directory by the descriptor.
+            unsynced.remove(&format!("/proc/self/fd/{}", start.rsplit('(').next().unwrap()));
         } else if let [_, path, before, ..] = call.rsplit('"').collect::<Vec<_>>()[..] {
             // A path may be relative to the open directory in the argument before it.
             let base = before.rsplit(['<', '>']).nth(1).map_or(&*here, Path::new);

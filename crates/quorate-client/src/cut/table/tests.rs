@@ -57,7 +57,8 @@ fn play(seed: u64, long_run: u64) -> usize {
         lists.finished = 0b1111 & !(1 << random.random_range(0..8));
 
         let all = AllLists::from([(map.layout.slots[0], lists.clone())]);
-        let mut review = table.review(&map, &all, vec![Box::new(roll.finish().unwrap())]).unwrap();
+        let mut review =
+            table.review(&map, &all, (vec![Box::new(roll.finish().unwrap())], Vec::new())).unwrap();
         let (mut got, mut wanted) = (table.writer(&map).unwrap(), BTreeSet::new());
         while let Some((id, row)) = review.next().unwrap() {
             got.push(id, &row).unwrap();

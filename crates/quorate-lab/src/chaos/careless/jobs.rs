@@ -54,7 +54,9 @@ impl Operator<'_> {
             format!("--config {source}.toml backup {source}.backup --recipient {source}.age.pub");
         let dir = self.dir.join(format!("{source}.backup"));
         self.kill_once(&backup, || Ok(files_under(&dir).is_ok_and(|files| files.len() > 1)))?;
-        if dir.join("manifest.age").exists() {
+        let check =
+            format!("--config {source}.toml check-backup {source}.backup --identity {source}.age");
+        if self.shell.run(&check)?.expect_success().is_ok() {
             self.shell.run(&backup)?.expect_refusal("")?;
         } else {
             self.spoil_a_part(&dir)?;

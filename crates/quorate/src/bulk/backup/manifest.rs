@@ -1,18 +1,16 @@
-//! A backup's manifest, which has the hash of each part, and the signature that covers it.
+//! The manifest of a backup from before 0.5.0, which has the hash of each part, and the signature that covers it.
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::keys::Access;
 use quorate_protocol::credential::Holder;
-use quorate_protocol::crypto::{Claim, Cluster, Signature, Statement, encode};
-use serde::{Deserialize, Serialize};
+use quorate_protocol::crypto::{Claim, Cluster, Signature, Statement};
+use serde::Deserialize;
 
 pub(super) const MANIFEST: &str = "manifest.age";
 const FULL: u32 = 1;
-/// Earlier releases refuse this format. They would restore the lines that no longer count.
 const INCREMENTAL: u32 = 2;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize, BorshSerialize)]
 pub(super) struct Manifest {
     pub(super) keys: u64,
     /// The SHA-256 of each part's file.
@@ -25,16 +23,15 @@ pub(super) struct Manifest {
 }
 
 /// A manifest as it is stored, in JSON.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Stored {
-    format: u32,
     #[serde(flatten)]
     manifest: Manifest,
     /// An [`Attestation`], in hexadecimal. The first release did not sign.
     signed: Option<String>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 struct Attestation {
     cluster: Cluster,
     signer: Holder,
@@ -50,14 +47,6 @@ impl Statement for Made<'_> {
 }
 
 impl Manifest {
-    pub(super) fn sign(self, access: &Access) -> Result<Vec<u8>> {
-        let (cluster, signer) = (access.cluster, access.credential.holder());
-        let signature = access.key.sign(&cluster, &Made(signer, &self));
-        let signed = Some(hex::encode(encode(&Attestation { cluster, signer, signature })));
-        let format = if self.index.is_some() { INCREMENTAL } else { FULL };
-        Ok(serde_json::to_vec(&Stored { format, manifest: self, signed })?)
-    }
-
     /// Also gives the signer, if there is one. It fails if the signature does not hold.
     pub(super) fn parse(json: &[u8]) -> Result<(Self, Option<Holder>)> {
         let stored: serde_json::Value = serde_json::from_slice(json)?;
@@ -66,7 +55,7 @@ impl Manifest {
             format == FULL || format == INCREMENTAL,
             "the backup has format {format}; upgrade quorate"
         );
-        let Stored { manifest, signed, .. } = serde_json::from_value(stored)?;
+        let Stored { manifest, signed } = serde_json::from_value(stored)?;
         let check = |signed: &str| {
             let Attestation { cluster, signer, signature } =
                 borsh::from_slice(&hex::decode(signed).ok()?).ok()?;
@@ -81,21 +70,14 @@ impl Manifest {
 
 #[cfg(test)]
 mod tests {
-    use quorate_client::keys::{Owner, Role};
-    use quorate_protocol::crypto::SecretKey;
     use serde_json::{Value, json};
 
     use super::*;
 
     #[test]
     fn the_signature_covers_every_field() {
-        let operator = SecretKey::generate(&mut rand::rng());
-        let cluster = Cluster { operator: operator.public(), nonce: 1 };
-        let access = Owner::create(&cluster, &operator).unwrap().issue(Role::Reader, None);
-        let (parts, period) = (vec!["a".into(), "b".into()], Some(("1".into(), "2".into())));
-        let manifest = Manifest { keys: 2, parts, index: Some(vec!["c".into()]), period };
-        let json = manifest.clone().sign(&access).unwrap();
-        assert_eq!(Manifest::parse(&json).unwrap(), (manifest, Some(access.credential.holder())));
+        let json = include_bytes!("../../../tests/fixtures/manifest.json").to_vec();
+        assert!(Manifest::parse(&json).unwrap().1.is_some());
 
         let stored: Value = serde_json::from_slice(&json).unwrap();
         let attestation = hex::decode(stored["signed"].as_str().unwrap()).unwrap();
@@ -106,8 +88,8 @@ mod tests {
         });
         let changes = [
             ("keys", json!(1)),
-            ("parts", json!(["a"])),
-            ("parts", json!(["b", "a"])),
+            ("parts", json!([stored["parts"][0]])),
+            ("parts", json!([stored["parts"][1], stored["parts"][0]])),
             ("period", json!(["1", "3"])),
             ("period", Value::Null),
             ("index", json!([])),

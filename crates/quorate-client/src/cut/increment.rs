@@ -1,0 +1,176 @@
+//! Copies what has changed since a [`Mark`], as it was at one instant.
+//!
+//! It runs a cut's rounds on lists that leave out the tops below the mark's [floor](super::floor). Where 2f+1
+//! lists lack a key, that key is unchanged. Only an intent can come to mean another value with no write of its
+//! key, so a mark names the keys that may have one, and the next increment reads them again.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pollster::block_on;
+use quorate_engine::composite::{Copied, Entry};
+use quorate_engine::envelope::Space;
+use quorate_engine::transactions::plaintext::Plaintext;
+use quorate_engine::transactions::resolve::receipt_keys;
+use quorate_engine::transactions::status::Status;
+use quorate_engine::transactions::version::Body;
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::record::{Fingerprint, Id};
+use quorate_protocol::time::{Micros, Now};
+
+use super::floor::Floor;
+use super::record::Record;
+use super::rounds::Rounds;
+use super::views::Copy;
+use super::{Rows, Settings, Unavailable};
+use crate::Client;
+use crate::client::Direct;
+use crate::error::Error;
+
+/// The most writes that a mark remembers.
+const MOST_GIVEN: usize = 1 << 20;
+
+/// Whatever is read after a mark was made stays right until an increment from that mark gives its key. Backups store
+/// its [`borsh`] encoding.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    floor: Floor,
+    /// The keys that may hold intents.
+    locked: Vec<Id>,
+    /// Some of the writes that have been given, and that the next lists show again, in order. A floor trails the
+    /// writes by over ten seconds.
+    #[borsh(skip)]
+    given: Arc<Vec<(Id, Fingerprint)>>,
+}
+
+impl Mark {
+    fn new(floor: Floor, locked: Vec<Id>) -> Self {
+        Self { floor, locked, given: Arc::default() }
+    }
+
+    /// Makes a first one.
+    pub fn now(client: &Client, settings: &Settings) -> Result<Result<Self, Unavailable>, Error> {
+        let base = Base::new(client, &Self::new(Floor::above_all(), Vec::new()));
+        let floor = match Rounds::new(client, settings, Some(base)).and_then(Rounds::first_floor) {
+            Ok(floor) => floor,
+            Err(stop) => return stop.outcome().map(Err),
+        };
+        // An intent below the floor was saved after its transaction's entry, which stays until the intent goes.
+        let deadline = Now::read().steady + client.timeout_micros();
+        let listed = block_on(client.spawner().listed_keys(deadline, (0..=u8::MAX).collect()))?;
+        let locked = listed.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
+        Ok(Ok(Self::new(floor, locked)))
+    }
+}
+
+/// What the rounds of an increment know of its mark.
+pub(super) struct Base {
+    pub(super) floor: Floor,
+    client: Client,
+    /// The ids that the next round gets, even if nobody lists them.
+    pub(super) wanted: Vec<Id>,
+}
+
+impl Base {
+    fn new(client: &Client, mark: &Mark) -> Self {
+        Self { floor: mark.floor.clone(), client: client.clone(), wanted: mark.locked.clone() }
+    }
+
+    /// Takes in a write that has been copied. The records that say what an intent stands for may be unchanged.
+    pub(super) fn note(&mut self, body: &Body) {
+        let Self { client, wanted, .. } = self;
+        match body {
+            Body::Plain(_) => {}
+            Body::OldIntent(id, _) => wanted.push(client.id_in(Space::Status, &[id.status])),
+            Body::Intent(intent) => {
+                wanted.push(client.id_in(Space::Status, &Status::name(intent.id.record)));
+                wanted.extend(receipt_keys(intent.id, |space, name| client.id_in(space, name)));
+                wanted.extend(intent.premises.unlocked.iter().map(|it| it.key));
+            }
+        }
+    }
+}
+
+/// The keys that may have changed since a mark, in the order of their ids. Each comes with what it held, or with
+/// the error of an unreadable record.
+///
+/// A key keeps a deadline that has passed, as it would if every client had crashed. So no clock must agree that
+/// it has, which would make the hold longer.
+pub struct Increment {
+    rows: Rows,
+    mark: Mark,
+    /// Those of the last mark.
+    given: Arc<Vec<(Id, Fingerprint)>>,
+    time: Micros,
+}
+
+impl Increment {
+    /// Reads the changes into encrypted files. It fails with [`Unavailable::Gap`] if the servers no longer have
+    /// them all.
+    pub fn take(
+        client: &Client,
+        settings: &Settings,
+        since: &Mark,
+        progress: impl FnMut(u64, f64),
+    ) -> Result<Result<Self, Unavailable>, Error> {
+        let rounds = Rounds::new(client, settings, Some(Base::new(client, since)));
+        match rounds.and_then(|mut rounds| rounds.run(progress).map(|()| rounds)) {
+            Ok(rounds) => {
+                let (floor, time) = (rounds.raise(&since.floor), rounds.began_at);
+                let (mark, given) = (Mark::new(floor, Vec::new()), since.given.clone());
+                Ok(Ok(Self { rows: Rows::new(client, rounds)?, mark, given, time }))
+            }
+            Err(stop) => stop.outcome().map(Err),
+        }
+    }
+
+    /// Its instant, by this machine's clock.
+    pub fn time(&self) -> Micros {
+        self.time
+    }
+
+    /// Where the next increment goes on.
+    pub fn into_mark(mut self) -> Mark {
+        assert!(self.rows.next().is_ok_and(|it| it.is_none()), "it has given all its keys");
+        self.mark
+    }
+
+    /// The next key. An error that comes with no id ends the increment.
+    #[allow(clippy::type_complexity)]
+    pub fn next_key(&mut self) -> Result<Option<(Id, Result<Record, Error>)>, Error> {
+        while let Some((id, copy)) = self.rows.next()? {
+            let record = match (self.rows.read(copy), copy) {
+                (Ok(Some(copied)), Copy::Write { rank, .. }) => self.resolve((id, rank), copied),
+                (read, _) => read.map(|_| matches!(copy, Copy::Absent).then_some(Record::Absent)),
+            };
+            if let Some(record) = record.transpose() {
+                return Ok(Some((id, record)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// It gives nothing for a record that a backup never has, or for a write that the last increment gave.
+    fn resolve(&mut self, (id, rank): (Id, Rank), copied: Copied) -> Result<Option<Record>, Error> {
+        let body = Plaintext::decode(&copied.0, copied.1).map(|it| it.body);
+        let Mark { floor, locked, given } = &mut self.mark;
+        if matches!(body, Some(Body::Plain(_))) {
+            if rank.ballot >= floor.of(&id) && given.len() < MOST_GIVEN {
+                Arc::make_mut(given).push((id, rank.fingerprint));
+            }
+            if self.given.binary_search(&(id, rank.fingerprint)).is_ok() {
+                return Ok(None);
+            }
+        } else {
+            locked.push(id);
+        }
+        let Rows { client, gets, clock_error, .. } = &self.rows;
+        let answer = gets.decisions.resolve(id, copied).map_err(Error::NotApplied)?;
+        let is_users = matches!(answer.name, Some((Space::User, _)));
+        match (Entry::of(&Direct(client), id, answer)?, clock_error) {
+            (Some(Entry { deadline: Some(_), .. }), Some(error)) => Err(error.clone()),
+            (Some(entry), _) => Record::of(client, entry),
+            (None, _) => Ok(is_users.then_some(Record::Absent)),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Copies of what has changed since a mark.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use quorate_client::cut::{Increment, Mark, Record, Settings, Unavailable};
+use quorate_client::keys::Role;
+use quorate_client::{Client, Content, Declared, Id};
+use quorate_member::{Event, Machine, Output};
+use quorate_protocol::record::Fingerprint;
+use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::wire::{Reply, Request};
+use quorate_replica::Replica;
+
+use crate::stalled_streams::LateCommit;
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
+
+fn settings() -> Settings {
+    Settings::new(std::env::temp_dir())
+}
+
+/// Is kept as a backup is: by a mark, a scan, and then increments.
+struct Backup {
+    client: Client,
+    mark: Mark,
+    values: BTreeMap<Id, Vec<u8>>,
+}
+
+impl Backup {
+    fn new(cluster: &TestCluster) -> Self {
+        let client = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
+        let (mark, mut scan) = (Mark::now(&client, &settings()).unwrap().unwrap(), client.scan());
+        let entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+        let values = entries.map(|entry| (client.id(entry.name), entry.value)).collect();
+        Self { client, mark, values }
+    }
+
+    /// Says how many values it was given.
+    fn step(&mut self) -> Result<usize, Unavailable> {
+        let mut increment =
+            Increment::take(&self.client, &settings(), &self.mark, |_, _| {}).unwrap()?;
+        let mut count = 0;
+        while let Some((id, record)) = increment.next_key().unwrap() {
+            match record.unwrap() {
+                Record::Key(_, content) => {
+                    self.values.insert(id, content.bytes);
+                    count += 1;
+                }
+                _ => _ = self.values.remove(&id),
+            }
+        }
+        self.mark = increment.into_mark();
+        Ok(count)
+    }
+
+    /// Keeps of its mark only what a file does.
+    fn restart(&mut self) -> &mut Self {
+        self.mark = borsh::from_slice(&borsh::to_vec(&self.mark).unwrap()).unwrap();
+        self
+    }
+
+    fn get(&self, name: &str) -> Option<&[u8]> {
+        self.values.get(&self.client.id(name)).map(|value| &value[..])
+    }
+}
+
+/// Writes until the watermark has passed everything that was written before.
+fn let_the_watermark_pass(cluster: &TestCluster) {
+    let (client, began) = (cluster.client(), Instant::now());
+    let new_name = || rand::random::<u64>().to_string();
+    let earlier = new_name();
+    client.put(&earlier, "").wait().unwrap();
+    loop {
+        client.put(new_name(), "").wait().unwrap();
+        let mut probe = Backup::new(cluster);
+        probe.values.clear();
+        if probe.step().is_ok() && probe.get(&earlier).is_none() {
+            return;
+        }
+        assert!(began.elapsed() < 4 * PATIENCE, "the watermark is stuck");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn an_increment_has_a_commit_whose_locks_and_status_are_older_than_its_mark() {
+    let mut cluster = TestCluster::start(1);
+    cluster.client().put("a", "old").wait().unwrap();
+    let (keys, may_commit) =
+        (["a", "b"].map(|name| cluster.client().id(name)), Arc::<AtomicBool>::default());
+    for server in &mut cluster.servers {
+        let may_commit = may_commit.clone();
+        server.start(move |it| {
+            Meddled(it, LateCommit { keys, may_commit: may_commit.clone(), held: None })
+        });
+    }
+    cluster.wait_until_voting();
+    let (mut early, owner) = (Backup::new(&cluster), cluster.client().with_timeout(6 * PATIENCE));
+    let both = ["a", "b"].map(|it| Declared { name: it.into(), may_write: true, required: None });
+    let transaction =
+        owner.transact_declared(both.into(), |it| it.fill(Some(Content::string("new".into()))));
+    while early.step() == Ok(0) {}
+    let_the_watermark_pass(&cluster);
+    early.step().unwrap();
+    let mut late = Backup::new(&cluster);
+    for backup in [&early, &late] {
+        assert_eq!([backup.get("a"), backup.get("b")], [Some(&b"old"[..]), None]);
+    }
+
+    may_commit.store(true, SeqCst);
+    transaction.wait().unwrap().unwrap();
+    drop(owner);
+    // A late commit's ballot may be ahead of the clocks.
+    (0..2).for_each(|_| let_the_watermark_pass(&cluster));
+    // The second step's lists lack the status record too.
+    for backup in [&mut early, &mut late] {
+        for _ in 0..2 {
+            backup.restart().step().unwrap();
+            assert_eq!([backup.get("a"), backup.get("b")], [Some(&b"new"[..]); 2]);
+        }
+    }
+}
+
+/// Lists one more of these ids in each page, and hides the others.
+struct Nostalgic(Vec<Id>);
+
+impl Meddler for Nostalgic {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        for output in outputs {
+            if let Output::Reply(_, Reply::Listed { ids, fingerprints, .. }) = output {
+                self.0.rotate_left(1);
+                (*ids, *fingerprints) = (vec![self.0[0]], vec![Fingerprint(rand::random())]);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_increment_has_each_change_once_beside_a_liar_that_the_quorum_needs() {
+    let mut cluster = TestCluster::start(1);
+    let (client, names) = (cluster.client(), Vec::from_iter((0..2000).map(|n| format!("k{n}"))));
+    Vec::from_iter(names.iter().map(|it| client.put(it, "old")))
+        .into_iter()
+        .for_each(|it| _ = it.wait().unwrap());
+    let_the_watermark_pass(&cluster);
+    let (mut backup, ids) =
+        (Backup::new(&cluster), Vec::from_iter(names.iter().map(|it| client.id(it))));
+    cluster.servers[0].start(move |replica| Meddled(replica, Nostalgic(ids.clone())));
+    cluster.wait_until_voting();
+    cluster.servers[1].stop();
+    backup.step().unwrap();
+
+    client.put("k1", "new").wait().and(client.delete("k2").wait()).unwrap();
+    assert_eq!([backup.step(), backup.step()], [Ok(1), Ok(0)]);
+    assert_eq!(
+        ["k0", "k1", "k2"].map(|it| backup.get(it)),
+        [Some(&b"old"[..]), Some(b"new"), None]
+    );
+}
+
+#[test]
+fn an_increment_has_a_delete_until_it_is_refused() {
+    let mut cluster = TestCluster::start(1);
+    for server in &mut cluster.servers {
+        server.config.tuning.grace_seconds = 1;
+        server.start(|replica| replica);
+    }
+    cluster.wait_until_voting();
+    let (client, began) = (cluster.client(), Instant::now());
+    client.put("k", "v").wait().unwrap();
+    let first = Backup::new(&cluster);
+    client.delete("k").wait().unwrap();
+    loop {
+        let mut backup = Backup {
+            client: client.clone(),
+            mark: first.mark.clone(),
+            values: first.values.clone(),
+        };
+        match backup.step() {
+            Ok(_) => assert_eq!(backup.get("k"), None),
+            Err(why) => break assert_eq!(why, Unavailable::Gap),
+        }
+        assert!(began.elapsed() < 4 * PATIENCE, "the delete is never dropped");
+        client.put("tick", "").wait().unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+    }
+}
+
+/// Notes the time of each request for a hold.
+struct Holds(Arc<Mutex<Vec<Micros>>>);
+
+impl Meddler for Holds {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if let Event::Request(_, Request::Hold { time, .. }) = event {
+            self.0.lock().unwrap().push(time);
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn a_brief_increment_that_never_catches_up_has_one_hold() {
+    let (mut cluster, times) = (TestCluster::start(1), Arc::<Mutex<_>>::default());
+    let own = Arc::clone(&times);
+    cluster.servers[0].start(move |replica| Meddled(replica, Holds(own.clone())));
+    cluster.wait_until_voting();
+    let (client, backup) = (cluster.client(), Backup::new(&cluster));
+    client.put("k", "old").wait().unwrap();
+    let settings = Settings { is_brief: true, patience: 100 * PATIENCE, ..settings() };
+    let write = |_, _| _ = client.put("k", "new").wait().unwrap();
+    let increment = Increment::take(&backup.client, &settings, &backup.mark, write).unwrap();
+    assert_eq!(increment.err(), Some(Unavailable::Busy));
+    let mut times = times.lock().unwrap();
+    times.retain(|time| *time > 0);
+    // Each asks for what is left of the first.
+    assert!(!times.is_empty() && times.is_sorted_by(|a, b| a > b), "{times:?}");
+}

@@ -1,0 +1,271 @@
+//! Opens a restore point of a backup, and decides whether to trust its signer.
+
+use std::cell::{Cell, OnceCell};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use quorate_client::cut::{LongLists, Overlay, Settings};
+use quorate_client::keys::{Access, is_possible_key};
+use quorate_client::spooled::Whole;
+use quorate_protocol::credential::Holder;
+use quorate_protocol::crypto::{PublicKey, encode};
+use quorate_protocol::map::slot;
+use quorate_protocol::time::Micros;
+use serde_json::{Value, json};
+
+use super::earlier::Earlier;
+use super::folder::Folder;
+use super::format::{Hash, Name, Origin, hash};
+use super::key::read_identity;
+use super::manifest::{MANIFEST, Manifest};
+use super::parts::{self, decrypt};
+use super::points::{Point, Points};
+use crate::bulk::source::{Reading, temp_dir};
+use crate::bulk::{Progress, own_access};
+use crate::cli::Global;
+use crate::output::{count, note, say};
+use crate::times::{self, date};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Opening {
+    /// The backup
+    pub(crate) directory: PathBuf,
+    /// A file with the age secret key that opens it
+    #[arg(long)]
+    identity: PathBuf,
+    /// Take the latest restore point that is no later than this, such as 2027-03-01T09:30:00Z
+    #[arg(long, value_name = "TIME", value_parser = times::instant)]
+    at: Option<Micros>,
+    /// The credential that made it, as a public key or a file. It may be repeated. The default is
+    /// the one in --config
+    #[arg(long, value_name = "KEY_OR_PATH")]
+    signer: Vec<String>,
+    /// Trust a backup with no signature, as earlier releases made. Anyone who has the age public key
+    /// can make one
+    #[arg(long)]
+    allow_unsigned: bool,
+    #[command(flatten)]
+    pub(in crate::bulk) reading: Reading,
+    /// A signer's file may be a pipe, so it is read once.
+    #[arg(skip)]
+    trusted: OnceCell<Vec<PublicKey>>,
+}
+
+/// A restore point that is trusted, and the key that opens it.
+pub(crate) struct Archive {
+    folder: Folder,
+    identity: age::pq::Identity,
+    contents: Contents,
+    pub(crate) signer: Option<Holder>,
+    /// It holds the namespace as it was at an instant between these two. The first release did not record them.
+    period: Option<(Micros, Micros)>,
+    /// Tells it from every other.
+    pub(crate) hash: Hash,
+    /// Where temporary files go.
+    pub(crate) scratch: PathBuf,
+    reading: Reading,
+}
+
+enum Contents {
+    Point(Box<Point>, Overlay),
+    Earlier(Earlier),
+}
+
+impl Opening {
+    pub(crate) fn open(&self, global: &Global) -> Result<Archive> {
+        let (identity, folder) = (read_identity(&self.identity)?, Folder::open(&self.directory)?);
+        let scratch = temp_dir(&std::env::temp_dir())?;
+        let (contents, signer, period, hash) = if folder.length(MANIFEST).is_some() {
+            let (manifest, signer) = self.read_manifest((&folder, &identity), global)?;
+            let (period, hash) = (self.period_of(&manifest)?, hash(&encode(&manifest)));
+            (Contents::Earlier(Earlier::open(&folder, manifest)?), signer, period, hash)
+        } else {
+            let at = self.at.unwrap_or(Micros::MAX);
+            let point = self.with_points((&folder, &identity), global, |points| points.find(at))?;
+            let changes =
+                point.changes.iter().flat_map(|it| parts::records(&folder, &identity, it));
+            let overlay = Overlay::new(&scratch, changes)?;
+            let Point { origin, time, step, .. } = point;
+            (
+                Contents::Point(point.into(), overlay),
+                Some(origin.signer),
+                Some((time, time)),
+                step.hash,
+            )
+        };
+        let reading = self.reading;
+        Ok(Archive { folder, identity, contents, signer, period, hash, scratch, reading })
+    }
+
+    /// Checks the files of the other points too, unless it was asked for one. Gives the times of those checked.
+    pub(super) fn check_points(&self, archive: &Archive, global: &Global) -> Result<Vec<Micros>> {
+        let Archive { folder, identity, contents, period, .. } = archive;
+        match (contents, self.at) {
+            (Contents::Point(point, _), None) => {
+                self.with_points((folder, identity), global, |points| points.check_all(point))
+            }
+            _ => Ok(period.map(|(_, ended)| ended).into_iter().collect()),
+        }
+    }
+
+    fn with_points<T>(
+        &self,
+        (folder, identity): (&Folder, &age::pq::Identity),
+        global: &Global,
+        action: impl FnOnce(Points) -> Result<T>,
+    ) -> Result<T> {
+        let steps = folder.own_names()?.into_iter().filter(|it| matches!(it, Name::Step(_)));
+        let (trusted, own) = (self.trusted(global)?, Origin::recipient(&identity.to_public()));
+        let admit = |origin: &Origin| {
+            ensure!(origin.recipient == own, "{:?} is not this backup's key", self.identity);
+            self.ensure_trusted(origin.signer.key, trusted)
+        };
+        action(Points { folder, numbers: steps.map(Name::step).collect(), admit: &admit })
+    }
+
+    fn read_manifest(
+        &self,
+        (folder, identity): (&Folder, &age::pq::Identity),
+        global: &Global,
+    ) -> Result<(Manifest, Option<Holder>)> {
+        let parsed =
+            decrypt(identity, &folder.read(MANIFEST)?).and_then(|json| Manifest::parse(&json));
+        let (manifest, signer) =
+            parsed.with_context(|| format!("can't open {:?}", folder.path_of(MANIFEST)))?;
+        match signer {
+            Some(Holder { key, .. }) => self.ensure_trusted(key, self.trusted(global)?)?,
+            None => ensure!(
+                self.allow_unsigned,
+                "{:?} is not signed, so anyone who has the age public key could have made it. If an \
+                 earlier release made it, and nobody else could write there, pass --allow-unsigned",
+                self.directory
+            ),
+        }
+        Ok((manifest, signer))
+    }
+
+    /// Fails unless that is known to be no later than `--at`.
+    fn period_of(&self, manifest: &Manifest) -> Result<Option<(Micros, Micros)>> {
+        let parse = |(began, ended): &(String, String)| {
+            times::instant(began).ok().zip(times::instant(ended).ok())
+        };
+        let period = manifest.period.as_ref().and_then(parse);
+        if let Some(at) = self.at {
+            let (_, ended) = period.context("the backup has no time, so leave out --at")?;
+            ensure!(
+                ended <= at,
+                "the backup's first restore point is {}, which is later",
+                date(ended)
+            );
+        }
+        Ok(period)
+    }
+
+    fn ensure_trusted(&self, key: PublicKey, trusted: &[PublicKey]) -> Result<()> {
+        ensure!(
+            trusted.contains(&key),
+            "{:?} was signed by {key}, which is not a trusted signer. Name the credential that makes \
+             your backups with --signer. Take its key from your own records, since a forger's key \
+             would be shown here too",
+            self.directory
+        );
+        Ok(())
+    }
+
+    fn trusted(&self, global: &Global) -> Result<&[PublicKey]> {
+        match self.trusted.get() {
+            Some(keys) => Ok(keys),
+            None => self.read_signers(global).map(|keys| &self.trusted.get_or_init(|| keys)[..]),
+        }
+    }
+
+    fn read_signers(&self, global: &Global) -> Result<Vec<PublicKey>> {
+        if self.signer.is_empty() {
+            let own = own_access(global).context("name the backup's signer with --signer")?;
+            return Ok(vec![own.key.public()]);
+        }
+        self.signer.iter().map(|name| public_key(name)).collect()
+    }
+}
+
+fn public_key(name: &str) -> Result<PublicKey> {
+    let Ok(key) = name.parse() else {
+        let access = Access::load(Path::new(name));
+        return Ok(access
+            .context("--signer takes a public key or a credential file")?
+            .key
+            .public());
+    };
+    ensure!(is_possible_key(&key), "--signer is mistyped: no credential can have that key");
+    Ok(key)
+}
+
+impl Archive {
+    /// Reads all of it, and passes each key to `visit`, always in the same order. Returns how many damaged lists it
+    /// has left out.
+    pub(crate) fn read(&self, mut visit: impl FnMut(Whole) -> Result<()>) -> Result<u64> {
+        let (progress, mut keys) = (Progress::new(), 0);
+        let visit = |entry, share| {
+            progress.update(keys, || share);
+            keys += 1;
+            visit(entry)
+        };
+        match &self.contents {
+            Contents::Point(point, overlay) => self.read_point(point, overlay, visit),
+            Contents::Earlier(it) => it.read((&self.folder, &self.identity), visit).map(|()| 0),
+        }
+    }
+
+    fn read_point(
+        &self,
+        point: &Point,
+        overlay: &Overlay,
+        mut visit: impl FnMut(Whole, f64) -> Result<()>,
+    ) -> Result<u64> {
+        let (total, done) = (point.ranges.iter().map(|it| it.0.length).sum::<u64>(), Cell::new(0));
+        let ranges = point.ranges.iter().flat_map(|(part, slots)| {
+            done.update(|done| done + part.length);
+            let records = parts::records(&self.folder, &self.identity, part);
+            records.filter(|it| it.as_ref().map_or(true, |(id, _)| slots.contains(slot(id))))
+        });
+        let (mut lists, mut skipped) = (LongLists::new(&Settings::new(self.scratch.clone()))?, 0);
+        for record in overlay.over(ranges) {
+            let share = done.get() as f64 / total as f64;
+            lists.sift(record?)?.map_or(Ok(()), |entry| visit(entry, share))?;
+        }
+        while let Some(list) = lists.next_list().transpose() {
+            match list.and_then(Whole::check) {
+                Ok(list) => visit(list, 1.0)?,
+                Err(error) => self.reading.skip(error).map(|()| skipped += 1)?,
+            }
+        }
+        Ok(skipped)
+    }
+
+    /// Ends a command. It says whose the keys are and from when, since a signature does not show that
+    /// this is the backup that was wanted. With `json`, it prints `summary` with that added.
+    pub(crate) fn report(
+        &self,
+        (verb, keys): (&str, u64),
+        mut summary: Value,
+        json: bool,
+    ) -> Result<()> {
+        let period = self.period.map(|(began, ended)| (date(began), date(ended)));
+        if json {
+            summary["keys"] = keys.into();
+            summary["namespace"] = self.signer.map(|signer| signer.namespace.to_string()).into();
+            summary["period"] = json!(period);
+            summary["signer"] = self.signer.map(|signer| signer.key.to_string()).into();
+            return Ok(say(summary)?);
+        }
+        let period = period.map_or(String::new(), |(began, ended)| match began == ended {
+            true => format!(", as they were at {began}"),
+            false => format!(", as they were between {began} and {ended}"),
+        });
+        let origin = self.signer.map_or("is not signed".into(), |Holder { namespace, key }| {
+            format!("is of namespace {namespace}, and signed by {key}")
+        });
+        note(format_args!("{verb} {}{period}. The backup {origin}.", count(keys as usize, "key")));
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! `quorate check-backup`.
+
+use anyhow::Result;
+use serde_json::json;
+
+use super::archive::Opening;
+use crate::bulk::source::Skipped;
+use crate::cli::Global;
+use crate::output::{count, note};
+use crate::times::date;
+
+/// Check a backup's signer and files, and list its restore points. It needs no cluster
+#[derive(Debug, clap::Args)]
+pub(crate) struct CheckBackup {
+    #[command(flatten)]
+    opening: Opening,
+}
+
+impl CheckBackup {
+    pub(crate) fn run(self, global: &Global) -> Result<()> {
+        let (backup, mut keys) = (self.opening.open(global)?, 0);
+        let count_key = |_| {
+            keys += 1;
+            Ok(())
+        };
+        Skipped::default().add(backup.read(count_key)?);
+        let times = self.opening.check_points(&backup, global)?;
+        if let ([first, .., last], false) = (&times[..], global.json) {
+            let points = count(times.len(), "restore point");
+            note(format_args!("It has {points}, from {} to {}.", date(*first), date(*last)));
+        }
+        let points =
+            Vec::from_iter(times.iter().map(|&it| json!({"time": date(it), "time_us": it})));
+        backup.report(("Checked", keys), json!({ "points": points }), global.json)
+    }
+}

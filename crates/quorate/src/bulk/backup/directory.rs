@@ -1,0 +1,187 @@
+//! The directory that `backup` writes, which the shards of a backup share.
+//!
+//! They need no lock. No file replaces another, so only one of them can write each step. A file counts only if this
+//! credential has signed it, or whoever can write there could leave files for it to sign.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use quorate_client::keys::Access;
+use quorate_protocol::map::{SLOTS, SlotSet};
+use quorate_protocol::time::Micros;
+
+use super::folder::Folder;
+use super::format::{Body, File, Hash, Link, Name, Origin, Range, Records, Step, hash};
+use super::parts::{PartWriter, read_hashed};
+
+/// What a step is taken to cost a restore, besides its parts.
+const STEP_BYTES: u64 = 4096;
+
+pub(super) struct Directory<'a> {
+    pub(super) folder: Folder,
+    access: &'a Access,
+    recipient: &'a age::pq::Recipient,
+    origin: Origin,
+}
+
+/// What a survey needs of an older step.
+struct Outline {
+    hash: Hash,
+    previous: Option<Hash>,
+    time: Micros,
+    changes: Records,
+}
+
+/// The files that have been read already. One that is damaged or another's has no entry in its option.
+#[derive(Default)]
+pub(super) struct Known {
+    steps: BTreeMap<u64, Option<Outline>>,
+    ranges: BTreeMap<Name, Option<(Link, Range)>>,
+}
+
+/// What the next step can build on.
+pub(super) struct Survey {
+    pub(super) last: File<Step>,
+    /// The ranges from which every later step is whole. The newest are first, and each adds a slot.
+    pub(super) ranges: Vec<(Link, Range)>,
+    /// What the steps since the oldest of those take, and that step's time.
+    pub(super) changed_bytes: u64,
+    pub(super) base_time: Micros,
+}
+
+impl Survey {
+    /// The slots that have a range from this step on.
+    pub(super) fn copied_from(&self, step: u64) -> SlotSet {
+        let ranges = self.ranges.iter().filter(|(link, _)| link.step >= step);
+        ranges.fold(SlotSet::from_fn(|_| false), |all, (_, range)| all.union(&range.slots))
+    }
+
+    pub(super) fn is_covered(&self) -> bool {
+        self.copied_from(0).count() == SLOTS
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        self.last.body.first_point.is_some()
+    }
+}
+
+impl<'a> Directory<'a> {
+    pub(super) fn new(
+        folder: Folder,
+        access: &'a Access,
+        recipient: &'a age::pq::Recipient,
+    ) -> Self {
+        let (cluster, signer) = (access.cluster, access.credential.holder());
+        let origin = Origin { cluster, signer, recipient: Origin::recipient(recipient) };
+        Self { folder, access, recipient, origin }
+    }
+
+    /// Another directory of the same signer and backup key.
+    pub(super) fn beside(&self, folder: Folder) -> Self {
+        Self { folder, ..*self }
+    }
+
+    pub(super) fn part_writer(&self, step: u64) -> PartWriter<'_> {
+        PartWriter::new(&self.folder, self.recipient, step)
+    }
+
+    fn own<T: Body>(&self, file: File<T>) -> Result<File<T>> {
+        let (Origin { cluster, signer, recipient }, path) = (file.origin, &self.folder.path);
+        let is_own = (cluster, signer) == (self.origin.cluster, self.origin.signer);
+        ensure!(is_own, "{path:?} was not made with this credential; begin a new directory");
+        let has_key = recipient == self.origin.recipient;
+        ensure!(has_key, "{path:?} was made with another backup key; begin a new directory");
+        Ok(file)
+    }
+
+    pub(super) fn step(&self, number: u64) -> Result<File<Step>> {
+        self.own(File::step(&self.folder, number)?)
+    }
+
+    /// Says whether it was the first to write that step. If not, it removes the step's parts.
+    pub(super) fn add_step(&self, step: &Step) -> Result<bool> {
+        let bytes = File::sign(self.access, self.origin, step);
+        let is_first = self.folder.create(Name::Step(step.number), &bytes)?;
+        let mut parts = step.changes.parts.iter().filter(|_| !is_first);
+        parts.try_for_each(|part| self.folder.remove(part.name())).map(|()| is_first)
+    }
+
+    pub(super) fn add_range(&self, range: &Range) -> Result<()> {
+        let bytes = File::sign(self.access, self.origin, range);
+        let link = Link { step: range.after.step, hash: hash(&bytes) };
+        self.folder.create(link.as_range(), &bytes).map(drop)
+    }
+
+    fn has_all(&self, records: &Records) -> bool {
+        records.parts.iter().all(|part| self.folder.length(part.name()) == Some(part.length))
+    }
+
+    /// It gives nothing if no step has been written. A range whose files are gone or cut short is left out, and so
+    /// is every range before such a step, so that their slots are copied again.
+    pub(super) fn survey(&self, Known { steps, ranges }: &mut Known) -> Result<Option<Survey>> {
+        let names = self.folder.own_names()?;
+        let Some(&Name::Step(number)) = names.last() else { return Ok(None) };
+        let last = self.step(number)?;
+        steps.retain(|number, _| names.contains(&Name::Step(*number)));
+        ranges.retain(|name, _| names.contains(name));
+
+        let (mut found, mut covered) = (Vec::new(), SlotSet::from_fn(|_| false));
+        let (mut expected, mut bytes) = (Some(last.link.hash), 0);
+        let (mut changed_bytes, mut base_time) = (0, last.body.time);
+        for number in (0..=number).rev() {
+            let outline = steps.entry(number).or_insert_with(|| {
+                let File { body: Step { previous, time, changes, .. }, link, .. } =
+                    self.step(number).ok()?;
+                Some(Outline { hash: link.hash, previous, time, changes })
+            });
+            let Some(outline) = outline.as_ref().filter(|it| Some(it.hash) == expected) else {
+                break;
+            };
+            for &name in names.range(Name::Range(number, 0)..=Name::Range(number, u64::MAX)) {
+                let file = ranges.entry(name).or_insert_with(|| {
+                    let file = self.own(File::range(&self.folder, name).ok()?).ok()?;
+                    Some((file.link, file.body))
+                });
+                if let Some((link, range)) = file
+                    && range.after.hash == outline.hash
+                    && !covered.covers(&range.slots)
+                    && self.has_all(&range.records)
+                {
+                    (covered, changed_bytes, base_time) =
+                        (covered.union(&range.slots), bytes, outline.time);
+                    found.push((*link, range.clone()));
+                }
+            }
+            if covered.count() == SLOTS || !self.has_all(&outline.changes) {
+                break;
+            }
+            (expected, bytes) = (outline.previous, bytes + STEP_BYTES + outline.changes.length());
+        }
+        Ok(Some(Survey { last, ranges: found, changed_bytes, base_time }))
+    }
+
+    /// Removes the files that neither this restore point nor any later one needs.
+    pub(super) fn prune(&self, first_point: u64) -> Result<()> {
+        let base = self.step(first_point)?.body.base().context("a first point has no ranges")?;
+        let mut names = self.folder.own_names()?.into_iter().filter(|name| name.step() < base);
+        names.try_for_each(|name| self.folder.remove(name))
+    }
+
+    /// Checks the files that the steps after `last` build on, and gives their names.
+    pub(super) fn check_files(&self, last: &Step) -> Result<Vec<Name>> {
+        let (mut names, mut parts) = (Vec::new(), Vec::new());
+        for number in last.base().unwrap_or(last.number)..=last.number {
+            parts.extend(self.step(number)?.body.changes.parts);
+            names.push(Name::Step(number));
+        }
+        for name in last.ranges.iter().map(Link::as_range) {
+            parts.extend(File::range(&self.folder, name)?.body.records.parts);
+            names.push(name);
+        }
+        for part in parts {
+            read_hashed(&self.folder, part.name(), &part.file.hash)?;
+            names.push(part.name());
+        }
+        Ok(names)
+    }
+}

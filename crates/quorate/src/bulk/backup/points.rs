@@ -1,0 +1,132 @@
+//! Finds a backup's restore points, and the files of each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use quorate_protocol::map::{SLOTS, SlotSet};
+use quorate_protocol::time::Micros;
+
+use super::folder::Folder;
+use super::format::{File, Hash, Link, Name, Origin, Part, Range, Step};
+use super::parts::read_hashed;
+use crate::times::date;
+
+/// The parts that hold a namespace as it was at one instant.
+pub(super) struct Point {
+    pub(super) step: Link,
+    pub(super) origin: Origin,
+    pub(super) time: Micros,
+    /// Each comes with the slots for which its records count.
+    pub(super) ranges: Vec<(Part, SlotSet)>,
+    /// The oldest are first.
+    pub(super) changes: Vec<Part>,
+}
+
+/// The steps in a directory.
+pub(super) struct Points<'a> {
+    pub(super) folder: &'a Folder,
+    pub(super) numbers: BTreeSet<u64>,
+    /// Fails for a step that is not to be trusted.
+    pub(super) admit: &'a dyn Fn(&Origin) -> Result<()>,
+}
+
+impl Points<'_> {
+    fn step(&self, number: u64) -> Result<File<Step>> {
+        File::step(self.folder, number).and_then(|file| (self.admit)(&file.origin).map(|()| file))
+    }
+
+    fn unfinished(&self) -> String {
+        format!("{:?} has no restore point, so it is not a finished backup", self.folder.path)
+    }
+
+    fn foreign(&self, name: Name) -> String {
+        format!("{:?} is from another backup", self.folder.path_of(name))
+    }
+
+    /// The latest point that is no later than `time`. A step that can't be read is an error only if it may be that.
+    pub(super) fn find(&self, time: Micros) -> Result<Point> {
+        let (mut doubt, mut first_point, mut earliest) = (None, None, None);
+        let mut later = None::<u64>;
+        for &number in self.numbers.iter().rev() {
+            if later.replace(number).is_some_and(|later| later != number + 1) {
+                doubt = doubt.or(self.step(number + 1).err());
+            }
+            let step = match self.step(number) {
+                Ok(step) => step,
+                Err(error) => {
+                    doubt = doubt.or(Some(error));
+                    continue;
+                }
+            };
+            if first_point.get_or_insert(step.body.first_point).is_none_or(|first| number < first) {
+                break;
+            } else if step.body.time > time {
+                doubt = None;
+                earliest = step.body.is_point().then_some(step.body.time).or(earliest);
+            } else if step.body.is_point() {
+                return doubt.map_or_else(|| self.point(step), Err);
+            }
+        }
+        Err(doubt.unwrap_or_else(|| match earliest {
+            Some(first) => {
+                anyhow!("the backup's first restore point is {}, which is later", date(first))
+            }
+            None => anyhow!(self.unfinished()),
+        }))
+    }
+
+    fn range(&self, link: &Link) -> Result<Range> {
+        let file = File::range(self.folder, link.as_range())?;
+        ensure!(file.link == *link, self.foreign(link.as_range()));
+        Ok(file.body)
+    }
+
+    /// The signer of a point vouches for every file that it names by a hash.
+    fn point(&self, File { origin, body: last, link }: File<Step>) -> Result<Point> {
+        let (mut ranges, mut covered) = (Vec::new(), SlotSet::from_fn(|_| false));
+        for link in &last.ranges {
+            let Range { slots, records, .. } = self.range(link)?;
+            ranges.extend(records.parts.into_iter().map(|part| (part, slots.without(&covered))));
+            covered = covered.union(&slots);
+        }
+        ensure!(covered.count() == SLOTS, "the restore point {} lacks some slots", date(last.time));
+        let (mut changes, mut expected) = (Vec::new(), Some(link.hash));
+        for number in (last.base().unwrap_or_default() + 1..=link.step).rev() {
+            let step = File::step(self.folder, number)?;
+            ensure!(Some(step.link.hash) == expected, self.foreign(Name::Step(number)));
+            changes.extend(step.body.changes.parts.into_iter().rev());
+            expected = step.body.previous;
+        }
+        changes.reverse();
+        Ok(Point { step: link, origin, time: last.time, ranges, changes })
+    }
+
+    /// Checks the hash of each file that any point needs, but for the parts of `read`. Gives the points' times.
+    pub(super) fn check_all(&self, read: &Point) -> Result<Vec<Micros>> {
+        let last = *self.numbers.last().with_context(|| self.unfinished())?;
+        let first = self.step(last)?.body.first_point.with_context(|| self.unfinished())?;
+        let skipped = read.ranges.iter().map(|it| &it.0).chain(&read.changes);
+        let mut checked = BTreeSet::from_iter(skipped.map(|part| part.file));
+        // The parts of the steps that no point has needed so far.
+        let (mut unread, mut times) = (BTreeMap::<u64, Vec<Part>>::new(), Vec::new());
+        let mut previous = None::<Hash>;
+        for number in self.step(first)?.body.base().unwrap_or(first) + 1..=last {
+            let File { body: step, link, .. } = self.step(number)?;
+            let is_linked = previous
+                .replace(link.hash)
+                .is_none_or(|it| step.previous.is_none_or(|own| own == it));
+            ensure!(is_linked, self.foreign(Name::Step(number - 1)));
+            unread.insert(number, step.changes.parts.clone());
+            let Some(base) = step.base().filter(|_| number >= first) else { continue };
+            let mut parts = Vec::from_iter(unread.split_off(&(base + 1)).into_values().flatten());
+            for link in step.ranges.iter().filter(|link| checked.insert(**link)) {
+                parts.extend(self.range(link)?.records.parts);
+            }
+            for part in parts.iter().filter(|part| checked.insert(part.file)) {
+                read_hashed(self.folder, part.name(), &part.file.hash)?;
+            }
+            times.push(step.time);
+        }
+        Ok(times)
+    }
+}

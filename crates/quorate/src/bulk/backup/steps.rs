@@ -1,0 +1,125 @@
+//! Adds steps to a backup, and decides which ranges to copy again and which points to prune.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use quorate_client::Client;
+use quorate_client::cut::{Increment, Mark, Record, Settings, Unavailable};
+use quorate_protocol::map::SLOTS;
+use quorate_protocol::time::{Micros, Now};
+
+use super::directory::{Directory, Survey};
+use super::format::{File, Records, Step};
+use crate::bulk::source::{Reading, Skipped};
+
+/// The ranges are copied again once the changes since them take more room than they do, and than this.
+const LEAST_CHANGES: u64 = 16 << 20;
+
+pub(super) struct Steps<'a> {
+    pub(super) directory: &'a Directory<'a>,
+    pub(super) client: &'a Client,
+    pub(super) settings: Settings,
+    pub(super) keep: Option<Duration>,
+    pub(super) reading: Reading,
+    pub(super) skipped: &'a Skipped,
+    /// The last step that it wrote, with its mark, which knows more than the stored one.
+    pub(super) own: Option<(u64, Mark)>,
+}
+
+/// A step after `last` in which nothing has changed.
+pub(super) fn next(last: &File<Step>) -> Step {
+    let Step { number, time, mark, first_point, copy_from, .. } = last.body.clone();
+    Step {
+        number: number + 1,
+        previous: Some(last.link.hash),
+        time: Now::read().wall.max(time + 1),
+        changes: Records::default(),
+        mark,
+        ranges: Vec::new(),
+        first_point,
+        copy_from,
+    }
+}
+
+impl Steps<'_> {
+    /// Writes a step that builds on none, so that every slot is copied after it.
+    pub(super) fn begin(&self, last: Option<&File<Step>>) -> Result<()> {
+        let mark = Mark::now(self.client, &self.settings)??;
+        let (number, time, first_point) = match last.map(next) {
+            Some(step) => (step.number, step.time, step.first_point),
+            None => (0, Now::read().wall, None),
+        };
+        let (changes, ranges) = Default::default();
+        let step = Step {
+            number,
+            previous: None,
+            time,
+            changes,
+            mark,
+            ranges,
+            first_point,
+            copy_from: number,
+        };
+        self.directory.add_step(&step).map(drop)
+    }
+
+    /// Copies the changes. That makes a restore point if the survey's ranges, which were read before, cover every
+    /// slot. It gives nothing if another shard has written the step first.
+    pub(super) fn add(&mut self, survey: &Survey) -> Result<Result<Option<Step>, Unavailable>> {
+        let Survey { last, ranges, .. } = survey;
+        let own = self.own.as_ref().filter(|(number, _)| *number == last.link.step);
+        let since = own.map_or(&last.body.mark, |(_, mark)| mark);
+        let mut increment = match Increment::take(self.client, &self.settings, since, |_, _| {})? {
+            Ok(increment) => increment,
+            Err(why) => return Ok(Err(why)),
+        };
+        let mut step = Step { time: increment.time().max(last.body.time + 1), ..next(last) };
+        let (mut writer, mut skipped) = (self.directory.part_writer(step.number), 0);
+        while let Some((id, record)) = increment.next_key()? {
+            skipped += u64::from(record.is_err());
+            writer.push(
+                id,
+                &record.or_else(|error| self.reading.skip(error).map(|()| Record::Absent))?,
+            )?;
+        }
+        self.skipped.add_again(skipped);
+        (step.changes, step.mark) = (writer.finish()?, increment.into_mark());
+        if survey.is_covered() {
+            step.ranges = ranges.iter().map(|(link, _)| *link).collect();
+            step.first_point = Some(self.first_point(&step));
+            step.copy_from =
+                if self.is_stale(survey, step.time) { step.number } else { step.copy_from };
+        }
+        if !self.directory.add_step(&step)? {
+            return Ok(Ok(None));
+        }
+        if let Some(first) = step.first_point.filter(|it| Some(*it) != last.body.first_point) {
+            self.directory.prune(first)?;
+        }
+        self.own = Some((step.number, step.mark.clone()));
+        Ok(Ok(Some(step)))
+    }
+
+    /// The earliest time that must stay restorable.
+    fn kept_from(&self, now: Micros) -> Micros {
+        self.keep.map_or(0, |keep| {
+            now.saturating_sub(keep.as_micros().try_into().unwrap_or(Micros::MAX))
+        })
+    }
+
+    /// The last point that is no later than that, or else the first so far.
+    fn first_point(&self, step: &Step) -> u64 {
+        let first = step.first_point.unwrap_or(step.number);
+        let later = (first + 1..step.number).filter_map(|it| self.directory.step(it).ok());
+        let old = later.take_while(|it| it.body.time <= self.kept_from(step.time));
+        old.filter(|it| it.body.is_point()).last().map_or(first, |it| it.link.step)
+    }
+
+    /// Whether to copy every slot again. That bounds a restore's work, and lets old files be pruned.
+    fn is_stale(&self, survey: &Survey, now: Micros) -> bool {
+        let copied: u64 = survey.ranges.iter().map(|(_, range)| range.records.length()).sum();
+        let is_due = survey.changed_bytes > copied.max(LEAST_CHANGES)
+            || survey.base_time < self.kept_from(now);
+        is_due && survey.copied_from(survey.last.body.copy_from).count() == SLOTS
+    }
+}

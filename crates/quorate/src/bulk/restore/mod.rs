@@ -1,0 +1,259 @@
+//! `quorate restore`.
+//!
+//! It reads the whole backup, compares the namespace with it, puts what is missing, and compares them again.
+
+mod place;
+mod selection;
+mod wanted;
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use quorate_client::spooled::Whole;
+use quorate_client::{Client, Error, Kind, Loader, MAX_VALUE};
+use quorate_protocol::credential::Holder;
+use quorate_protocol::crypto::encode;
+use serde_json::{Value, json};
+
+use self::place::Place;
+use self::selection::{Selecting, Selection};
+use self::wanted::{Difference, Present, Wanted, is_held};
+use super::backup::{Archive, Opening};
+use super::expired::Expired;
+use super::source::Skipped;
+use super::{WRITE_FAILED, digest};
+use crate::cli::Global;
+use crate::output::{count, note};
+
+/// A run that resumes puts no list of this size again, which would take its room twice.
+const LONG_LIST: usize = 64 << 10;
+
+/// How long it waits for the pages of deleted lists to be freed.
+const LONGEST_SWEEP: Duration = Duration::from_secs(60);
+
+/// How long it waits for a horizon above the unfinished writes, which takes up to twenty seconds.
+const LONGEST_WAIT: Duration = Duration::from_secs(40);
+
+/// The servers could not end the namespace's unfinished writes.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the backup's keys are restored, but the namespace's watermark is stuck, so a write that an \
+     application left unfinished can still appear. `quorate status` says why. Run this again once \
+     that has ended"
+)]
+pub(crate) struct Stuck;
+
+const BLOCKED: &str = "nothing is deleted or restored, since the namespace has an unfinished write \
+    and can't be listed. If the credential that made the write has expired, start every server, or \
+    have the owner run `quorate namespace revoke` on that credential. `quorate status` shows other \
+    causes";
+
+const DISTURBED: &str = "the backup's keys were put, but the namespace was written meanwhile, and \
+    differs from the backup. Stop its applications, and run this again with --overwrite";
+
+const FOREIGN: &str = "the namespace holds keys or values that are not this backup's. Use a new \
+    one, or pass --overwrite to be left with the backup's keys alone, or --merge to keep the other \
+    keys too";
+
+/// Put each key and value of a backup, into any cluster. Run it again to resume
+#[derive(Debug, clap::Args)]
+pub(crate) struct Restore {
+    #[command(flatten)]
+    opening: Opening,
+    /// Give a namespace that holds keys the backup's state. This deletes every key that the backup lacks
+    #[arg(long)]
+    overwrite: bool,
+    /// Replace the keys that the backup has, and keep the others. The result is a mix of two times
+    #[arg(long, conflicts_with = "overwrite")]
+    merge: bool,
+    /// Let --overwrite or --merge replace keys by those of another namespace's backup
+    #[arg(long)]
+    allow_other_namespace: bool,
+    /// Trust a backup although its signer has been revoked. Whoever has that credential can make one
+    #[arg(long)]
+    allow_revoked: bool,
+    #[command(flatten)]
+    selecting: Selecting,
+    /// Where a long restore keeps its place. The default is a file beside the backup
+    #[arg(long, value_name = "FILE", conflicts_with = "merge")]
+    checkpoint: Option<PathBuf>,
+}
+
+impl Restore {
+    pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
+        let (backup, selection) = (self.opening.open(global)?, Selection::new(&self.selecting));
+        let wanted = &Wanted::read(&backup, client, &selection)?;
+        self.check_signer(&backup, wanted, client)?;
+        let job = client.id(encode(&("quorate restore", backup.hash, &selection, self.overwrite)));
+        let (mut place, mut summary) =
+            (Place::new(self.checkpoint(client)?, client, job), json!({}));
+        let done = place.read()?;
+        if done > 0 {
+            note(format_args!("Resuming after {}.", count(done as usize, "key")));
+        }
+        let mut is_restored = self.restore((wanted, done), client, &mut place, &mut summary)?;
+        if !is_restored && done > 0 {
+            note("The namespace has changed since the earlier run, so this one begins anew.");
+            is_restored = self.restore((wanted, 0), client, &mut place, &mut summary)?;
+        }
+        ensure!(is_restored, DISTURBED);
+        place.remove()?;
+        backup.report(("Restored", wanted.keys), summary, global.json)
+    }
+
+    /// A merge has none, since no check at its end would show that keys have changed again.
+    fn checkpoint(&self, client: &Client) -> Result<Option<PathBuf>> {
+        let own = format!("restore-{}-{}", client.namespace(), self.selecting.shard);
+        let beside = std::path::absolute(&self.opening.directory)?.with_added_extension(own);
+        Ok((!self.merge).then(|| self.checkpoint.clone().unwrap_or(beside)))
+    }
+
+    /// Restores the keys after the first that are `done`. Says whether the namespace then agrees with the backup.
+    fn restore(
+        &self,
+        (wanted, done): (&Wanted, u64),
+        client: &Client,
+        place: &mut Place,
+        summary: &mut Value,
+    ) -> Result<bool> {
+        // No scan shows a key whose only write is unfinished, so no delete would outrank that.
+        let is_stuck = self.overwrite && !client.end_unfinished_writes(LONGEST_WAIT)?;
+        if is_stuck {
+            // A key that such a write blocks would stop the deletes halfway.
+            let mut scan = wanted.scan().skip_unreadable();
+            while scan.wait_next().transpose().context(BLOCKED)?.is_some() {}
+        }
+        let present = if done > 0 || self.merge {
+            Present::none()
+        } else if self.overwrite {
+            // Deleting comes first, so that the namespace needs no more room than it has or the backup takes.
+            delete_rest(wanted, client, summary)?
+        } else {
+            self.within(wanted)?.0.context(FOREIGN)?
+        };
+        let expired = self.put((wanted, done), present, client, place)?;
+        // Its deletes and puts may have removed the cause.
+        if is_stuck && !client.end_unfinished_writes(LONGEST_WAIT)? {
+            return Err(Stuck.into());
+        }
+        expired.report(summary);
+        if self.merge {
+            return Ok(true);
+        }
+        // An unreadable record shows no name to delete it by, so one may be left.
+        let (found, skipped) =
+            self.within(wanted).context("the backup's keys are restored, but not checked")?;
+        Skipped::default().add(skipped);
+        found.map_or(Ok(false), |found| wanted.are_all(found))
+    }
+
+    /// Reads the namespace. It gives nothing if that holds anything which the backup lacks. It also counts the
+    /// records that it has left out.
+    fn within(&self, wanted: &Wanted) -> Result<(Option<Present>, u64)> {
+        let mut scan = self.opening.reading.tolerate(wanted.scan());
+        let found = wanted.compare(&mut scan, |_, difference| match difference {
+            Difference::Unreadable(error) => Err(error.into()),
+            Difference::Extra | Difference::Changed => Ok(false),
+        })?;
+        Ok((found, scan.skipped()))
+    }
+
+    fn put(
+        &self,
+        (wanted, done): (&Wanted, u64),
+        mut present: Present,
+        client: &Client,
+        place: &mut Place,
+    ) -> Result<Expired> {
+        let (mut loader, mut expired) = (Loader::new(client), Expired::default());
+        let replaces = self.overwrite || self.merge;
+        let drain = |loader: &mut Loader| {
+            loader.drain().context(WRITE_FAILED)?;
+            ensure!(loader.take_refused().is_empty(), FOREIGN);
+            Ok(())
+        };
+        wanted.each(|number, entry| {
+            expired.count(&entry);
+            if number < done {
+                return Ok(());
+            }
+            let weight = entry.weight();
+            let is_list = !matches!(&entry, Whole::InMemory(it) if it.kind != Kind::List);
+            let is_present = present.has(number)?
+                || done > 0 && is_list && weight > LONG_LIST && is_held(client, &entry)?;
+            let mut is_refused = false;
+            match entry {
+                // In a namespace that was in use, a paused gateway may still have a write of the key.
+                _ if is_present && replaces => {
+                    loader.rewrite(entry.name().to_vec(), weight.min(MAX_VALUE))
+                }
+                _ if is_present => Ok(()),
+                Whole::InMemory(entry) if replaces => loader.put(entry),
+                list if replaces => client.put_spooled(&list),
+                Whole::InMemory(entry) => loader.put_if(entry, |held| held.is_none()),
+                list => put_if_absent(client, &list).map(|is_put| is_refused = !is_put),
+            }
+            .context(WRITE_FAILED)?;
+            ensure!(!is_refused, FOREIGN);
+            if place.is_due_after(weight) {
+                drain(&mut loader)?;
+                place.save(number + 1);
+            }
+            Ok(())
+        })?;
+        drain(&mut loader).map(|()| expired)
+    }
+
+    /// Makes the checks of a backup's signer that need the cluster.
+    fn check_signer(&self, backup: &Archive, wanted: &Wanted, client: &Client) -> Result<()> {
+        let Some(Holder { namespace, key }) = backup.signer else { return Ok(()) };
+        if namespace == client.namespace() {
+            ensure!(
+                self.allow_revoked || !client.is_revoked(key)?,
+                "the backup's signer, {key}, has been revoked, and whoever has that credential can \
+                 forge a backup. If they could not have written this one, pass --allow-revoked"
+            );
+        } else if (self.overwrite || self.merge) && !self.allow_other_namespace {
+            let refusal = || {
+                format!(
+                    "the backup is of namespace {namespace}, and this is {}, which may hold other \
+                     data. To replace that, pass --allow-other-namespace",
+                    client.namespace()
+                )
+            };
+            self.within(wanted).with_context(refusal)?.0.with_context(refusal)?;
+        }
+        Ok(())
+    }
+}
+
+/// Deletes each selected key that holds anything but what is wanted, and gives what is left.
+fn delete_rest(wanted: &Wanted, client: &Client, summary: &mut Value) -> Result<Present> {
+    let (mut loader, mut extra) = (Loader::new(client), 0);
+    let present = wanted.compare(&mut wanted.scan().skip_unreadable(), |name, difference| {
+        extra += usize::from(matches!(difference, Difference::Extra));
+        loader.delete(name).context(WRITE_FAILED).map(|()| true)
+    })?;
+    loader.drain().context(WRITE_FAILED)?;
+    note(format_args!("Deleted {} that the backup lacks.", count(extra, "key")));
+    summary["deleted"] = extra.into();
+    sweep_lists(client);
+    Ok(present.expect("it never stops"))
+}
+
+/// Returns whether the key has taken the list, or had it.
+fn put_if_absent(client: &Client, list: &Whole) -> Result<bool, Error> {
+    client.put_spooled_if(list, |held| {
+        held.map_or(Ok(true), |held| Ok(digest::of_entry(&held)? == digest::of_entry(list)?))
+    })
+}
+
+/// The sweep only makes room, and a thief may have left records that fail it or make it endless.
+fn sweep_lists(client: &Client) {
+    let (sweep, (ended, has_ended)) = (client.sweep_lists(), mpsc::channel());
+    thread::spawn(move || ended.send(sweep.wait()));
+    _ = has_ended.recv_timeout(LONGEST_SWEEP);
+}

@@ -1,0 +1,328 @@
+//! Backups that follow a namespace, and their restore points.
+
+use std::process::{Child, Stdio};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use quorate_client::collections::{Data, List};
+use quorate_client::keys::Owner;
+use quorate_client::{Client, Kind};
+use quorate_protocol::map::Map;
+use quorate_protocol::time::Now;
+use serde_json::Value;
+
+use super::cluster::PATIENCE;
+use super::snapshots::{ACCOUNTS, numbers, put_all, start_liars, transfer};
+use super::*;
+
+/// A command that is killed when this is dropped.
+pub struct Running(pub Child);
+
+impl Running {
+    pub fn start(cluster: &TestCluster, here: &Path, line: &str) -> Self {
+        Self(command(cluster, here, line).stdout(Stdio::null()).spawn().unwrap())
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, mut holds: impl FnMut() -> bool) {
+        let began = Instant::now();
+        while !holds() {
+            assert!(self.0.try_wait().unwrap().is_none(), "the command has ended");
+            assert!(began.elapsed() < 10 * PATIENCE, "it hangs");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn follow(cluster: &TestCluster, options: &str) -> Running {
+    let line = format!("backup b --recipient key.pub --follow --every 500ms{options}");
+    Running::start(cluster, cluster.dir.path(), &line)
+}
+
+fn with_a_key(groups: usize) -> TestCluster {
+    let cluster = TestCluster::start(groups);
+    succeeds(quorate(&cluster, cluster.dir.path(), "backup-key key"));
+    cluster
+}
+
+/// The text and the microseconds of each point's time. It has none while the check fails.
+fn points(cluster: &TestCluster) -> Vec<(String, u64)> {
+    let output = quorate(cluster, cluster.dir.path(), "check-backup b --identity key --json");
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let point = |it: &Value| (it["time"].as_str().unwrap().into(), it["time_us"].as_u64().unwrap());
+    summary["points"].as_array().into_iter().flatten().map(point).collect()
+}
+
+/// Waits for a point that has all that has been saved, and gives its time.
+#[track_caller]
+fn next_point(cluster: &TestCluster, backup: &mut Running) -> String {
+    let (now, mut next) = (Now::read().wall, None);
+    backup.until(|| {
+        next = points(cluster).into_iter().find(|it| it.1 >= now);
+        next.is_some()
+    });
+    next.unwrap().0
+}
+
+/// Restores the backup into a new namespace of `target`.
+fn restored(source: &TestCluster, target: &TestCluster, options: &str) -> Client {
+    let access =
+        Owner::create(&target.map.cluster, &target.operator).unwrap().issue(Role::Writer, None);
+    fs::remove_file(credential_file(target)).unwrap();
+    access.save(&credential_file(target)).unwrap();
+    let line = format!("restore b --identity key{}{options}", signer(source));
+    succeeds(quorate(target, source.dir.path(), &line));
+    target.client()
+}
+
+fn elements(client: &Client, name: &str) -> Vec<Vec<u8>> {
+    match client.get_whole(name).wait().unwrap().0.map(|it| Data::decode(Kind::List, it.bytes)) {
+        Some(Some(Data::List(elements))) => elements,
+        _ => Vec::new(),
+    }
+}
+
+fn element(number: usize) -> Vec<u8> {
+    format!("{number:04000}").into()
+}
+
+#[test]
+fn each_point_is_a_state_that_existed_at_its_time() {
+    let (mut cluster, target) = (with_a_key(2), TestCluster::start(1));
+    start_liars(&mut cluster);
+    put_all(&cluster.client(), "other", 3000, b"0");
+    // When each lap began and ended. A lap appends to a list, and then moves a token from one key to the next.
+    let (stop, laps) = (AtomicBool::new(false), Mutex::new(Vec::<(u64, u64)>::new()));
+    std::thread::scope(|scope| {
+        let _stopping = Stopping(&stop);
+        for _ in 0..2 {
+            scope.spawn(|| {
+                let client = cluster.client();
+                while !stop.load(Relaxed) {
+                    let from = rand::random_range(0..ACCOUNTS);
+                    transfer(&client, [from, (from + rand::random_range(1..ACCOUNTS)) % ACCOUNTS]);
+                }
+            });
+        }
+        scope.spawn(|| {
+            let client = cluster.client();
+            for lap in (0..).take_while(|_| !stop.load(Relaxed)) {
+                let began = Now::read().wall;
+                client.execute(List::new("log").push_back([element(lap)])).wait().unwrap();
+                client.put(format!("token{}", lap + 1), "1").wait().unwrap();
+                client.delete(format!("token{lap}")).wait().unwrap();
+                laps.lock().unwrap().push((began, Now::read().wall));
+                std::thread::sleep(Duration::from_millis(50));
+            }
+        });
+        let mut backup = follow(&cluster, "");
+        next_point(&cluster, &mut backup);
+        drop(backup);
+        backup = follow(&cluster, "");
+        next_point(&cluster, &mut backup);
+        let next = Map::sign(cluster.map.draft_next(), &cluster.operator).unwrap();
+        assert!(cluster.admin().offer_map(&next, PATIENCE).unwrap().values().all(Result::is_ok));
+        next_point(&cluster, &mut backup);
+        // By then the steps leave out the first writes, and the list has pages.
+        backup.until(|| laps.lock().unwrap().len() > 300);
+        next_point(&cluster, &mut backup);
+        super::kinds::rotate(&cluster);
+        next_point(&cluster, &mut backup);
+    });
+
+    let (points, laps) = (points(&cluster), laps.into_inner().unwrap());
+    assert!(points.is_sorted_by_key(|it| it.1));
+    for (text, time) in points.iter().rev().step_by(points.len().div_ceil(12)) {
+        let log = elements(&restored(&cluster, &target, &format!(" --at {text}")), "log");
+        let copy = contents(&target);
+        assert_eq!(copy.keys().filter(|name| name.starts_with(b"other")).count(), 3000);
+        assert_eq!(numbers(&copy, "account", ACCOUNTS).iter().sum::<i64>(), 0, "{text}");
+        assert!(log.iter().cloned().eq((0..log.len()).map(element)), "{text}");
+        let (ended, begun) =
+            (laps.partition_point(|it| it.1 <= *time), laps.partition_point(|it| it.0 <= *time));
+        assert!((ended..=begun).contains(&log.len()), "{text} has {} of {ended} laps", log.len());
+        let held = numbers(&copy, "token", laps.len() + 2);
+        let tokens = Vec::from_iter((0..held.len()).filter(|lap| held[*lap] == 1));
+        let lap = log.len();
+        let is_possible =
+            lap < 2 || [vec![lap - 1], vec![lap - 1, lap], vec![lap]].contains(&tokens);
+        assert!(is_possible, "{text} has the tokens {tokens:?} in lap {lap}");
+    }
+}
+
+/// Sets its flag when it is dropped, so that a failure ends a test's threads.
+struct Stopping<'a>(&'a AtomicBool);
+
+impl Drop for Stopping<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+fn snapshot_of(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let all = ["step-", "range-", "part-"].into_iter().flat_map(|kind| files(directory, kind));
+    all.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
+}
+
+#[test]
+fn old_points_are_pruned_with_their_keys_and_no_file_changes() {
+    let (cluster, target) = (with_a_key(1), TestCluster::start(1));
+    let (client, directory) = (cluster.client(), cluster.dir.path().join("b"));
+    client.put("erased", "1").wait().and(client.put("kept", "1").wait()).unwrap();
+    let mut backup = follow(&cluster, "");
+    let first = next_point(&cluster, &mut backup);
+    client.delete("erased").wait().unwrap();
+    next_point(&cluster, &mut backup);
+    drop(backup);
+    restored(&cluster, &target, &format!(" --at {first}"));
+    assert_eq!(contents(&target).len(), 2);
+
+    let (old, mut backup) = (snapshot_of(&directory), follow(&cluster, " --keep 2s"));
+    backup.until(|| {
+        let now = snapshot_of(&directory);
+        assert!(now.iter().all(|(path, bytes)| old.get(path).is_none_or(|it| it == bytes)));
+        !now.keys().any(|path| old.contains_key(path))
+    });
+    drop(backup);
+    let restore = format!("restore b --identity key --at {first}");
+    fails(quorate(&cluster, cluster.dir.path(), &restore), "first restore point is");
+    let points = points(&cluster);
+    assert!(points[points.len() - 1].1 - points[0].1 >= 2_000_000, "{points:?}");
+    for (time, _) in points {
+        restored(&cluster, &target, &format!(" --at {time}"));
+        assert_eq!(contents(&target), contents(&cluster));
+    }
+}
+
+#[test]
+fn an_append_adds_only_its_pages() {
+    let (cluster, target) = (with_a_key(1), TestCluster::start(1));
+    let (client, directory) = (cluster.client(), cluster.dir.path().join("b"));
+    client
+        .put_whole("log", Data::List((0..2000).map(element).collect()).encode().unwrap())
+        .wait()
+        .unwrap();
+    let bytes =
+        || files(&directory, "part-").iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
+    let mut backup = follow(&cluster, "");
+    next_point(&cluster, &mut backup);
+    let before = bytes();
+    client.execute(List::new("log").push_back([element(2000)])).wait().unwrap();
+    (0..2).for_each(|_| drop(next_point(&cluster, &mut backup)));
+    assert!(bytes() - before < 200_000, "{before} and then {}", bytes());
+    drop(backup);
+    assert!(
+        elements(&restored(&cluster, &target, ""), "log").into_iter().eq((0..2001).map(element))
+    );
+}
+
+#[test]
+fn shards_make_one_backup_in_any_order_and_keep_what_was_copied() {
+    let (cluster, target) = (with_a_key(2), TestCluster::start(1));
+    let (mut expected, here) = (fill(&cluster), cluster.dir.path());
+    let shard = |options: &str| format!("backup b --recipient key.pub{options}");
+    assert!(succeeds(quorate(&cluster, here, &shard(" --shard 3/3"))).contains("The last shard"));
+    fails(quorate(&cluster, here, "check-backup b --identity key"), "not a finished backup");
+    let copied = snapshot_of(&here.join("b"));
+    for (name, value) in expected.iter_mut().step_by(10) {
+        *value = "changed".into();
+        cluster.client().put(name, value).wait().unwrap();
+    }
+    let others =
+        [" --shard 1/3", " --shard 2/3"].map(|it| Running::start(&cluster, here, &shard(it)));
+    others.into_iter().for_each(|mut it| assert!(it.0.wait().unwrap().success()));
+    assert_eq!(points(&cluster).len(), 1);
+    restored(&cluster, &target, "");
+    assert!(contents(&target) == expected);
+
+    // The point rests on the ranges of the first run.
+    for path in copied.keys().filter(|path| !path.ends_with("step-0000000000")) {
+        fs::remove_file(path).unwrap();
+        let name = path.file_name().unwrap().to_str().unwrap();
+        fails(quorate(&cluster, here, "check-backup b --identity key"), name);
+        fs::write(path, &copied[path]).unwrap();
+    }
+    fails(quorate(&cluster, here, &shard(" --shard 4/3")), "I/N");
+}
+
+#[test]
+fn a_backup_copies_again_what_has_been_taken_from_it() {
+    let (cluster, target) = (with_a_key(1), TestCluster::start(1));
+    let (client, directory) = (cluster.client(), cluster.dir.path().join("b"));
+    let mut backup = follow(&cluster, "");
+    next_point(&cluster, &mut backup);
+    client.put("k", "v").wait().unwrap();
+    let lost = next_point(&cluster, &mut backup);
+    files(&directory, "part-").iter().for_each(|part| fs::remove_file(part).unwrap());
+    let check = |options: &str| {
+        quorate(&cluster, cluster.dir.path(), &format!("check-backup b --identity key{options}"))
+    };
+    backup.until(|| check(" --at 2200-01-01T00:00:00Z").status.success());
+    drop(backup);
+    fails(check(""), "part-");
+    fails(check(&format!(" --at {lost}")), "part-");
+    assert_eq!(restored(&cluster, &target, "").get("k").wait().unwrap(), Some("v".into()));
+}
+
+#[test]
+fn a_restore_takes_no_earlier_point_in_place_of_one_that_it_cannot_read() {
+    let (cluster, target) = (with_a_key(1), TestCluster::start(1));
+    let (client, here, mut backup) = (cluster.client(), cluster.dir.path(), follow(&cluster, ""));
+    for value in ["1", "2", "3", "4", "5"] {
+        client.put("k", value).wait().unwrap();
+        next_point(&cluster, &mut backup);
+    }
+    drop(backup);
+    let (points, steps) = (points(&cluster), files(&here.join("b"), "step-"));
+    let restore = |time: &str| {
+        quorate(&target, here, &format!("restore b --identity key{} --at {time}", signer(&cluster)))
+    };
+    fails(restore("2020-01-01T00:00:00Z"), &format!("first restore point is {}", points[0].0));
+    fails(restore("2020-01-01T00:00:00"), "with its zone");
+    // The newest steps are all points, unless one was skipped, which adds no step.
+    let (step, (time, _)) = (&steps[steps.len() - 2], &points[points.len() - 2]);
+    let (name, intact) = (step.file_name().unwrap().to_str().unwrap(), fs::read(step).unwrap());
+    let spoilers: [&dyn Fn(); 3] = [
+        &|| fs::write(step, &intact[..intact.len() - 9]).unwrap(),
+        &|| _ = fs::copy(&steps[steps.len() - 3], step).unwrap(),
+        &|| fs::remove_file(step).unwrap(),
+    ];
+    for spoil in spoilers {
+        spoil();
+        [time, "2200-01-01T00:00:00Z"].into_iter().for_each(|time| fails(restore(time), name));
+        assert!(contents(&target).is_empty());
+    }
+    succeeds(restore(&points[0].0));
+}
+
+/// If this fails, the format needs a new version.
+#[test]
+fn a_backup_of_the_first_release_with_points_restores() {
+    let (cluster, fixture) =
+        (TestCluster::start(1), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/points"));
+    let (here, read) =
+        (cluster.dir.path(), |name| fs::read_to_string(format!("{fixture}/{name}")).unwrap());
+    quorate_files::create_private(&here.join("key"), read("backup.key").as_bytes()).unwrap();
+    let opening = format!("{fixture}/backup --identity key --signer {}", read("signer").trim());
+    let summary = succeeds(quorate(&cluster, here, &format!("check-backup {opening} --json")));
+    let first = serde_json::from_str::<Value>(&summary).unwrap()["points"][0]["time"].clone();
+    for (at, expected) in [(first.as_str().unwrap(), "1"), ("2200-01-01T00:00:00Z", "2")] {
+        delete_all(&cluster);
+        succeeds(quorate(&cluster, here, &format!("restore {opening} --at {at}")));
+        let (client, found) = (cluster.client(), contents(&cluster));
+        assert_eq!(
+            (&found[&b"changed"[..]][..], found.contains_key(&b"deleted"[..])),
+            (expected.as_bytes(), expected == "1")
+        );
+        assert!(elements(&client, "list").into_iter().eq((0..20).map(element)));
+        let brief = succeeds(quorate(&cluster, here, "export -"));
+        assert!(brief.contains(r#""hash":{"a":"b"},"expires_at_us":9000000000000000"#), "{brief}");
+    }
+}

@@ -1,0 +1,98 @@
+//! Restores of some of a backup's keys, and long ones that resume.
+
+use quorate_client::Id;
+use quorate_member::{Event, Machine, Output as Action};
+use quorate_protocol::time::Now;
+use quorate_protocol::wire::Request;
+use quorate_replica::Replica;
+
+use super::cluster::{Meddled, Meddler};
+use super::pipes::shell;
+use super::points::Running;
+use super::snapshots::put_all;
+use super::*;
+
+fn text(cluster: &TestCluster) -> String {
+    let pair =
+        |(name, value): (Vec<u8>, Vec<u8>)| String::from_utf8([name, value].join(&b'=')).unwrap();
+    Vec::from_iter(contents(cluster).into_iter().map(pair)).join(" ")
+}
+
+#[test]
+fn a_restore_of_some_prefixes_leaves_every_other_key_alone() {
+    let cluster = TestCluster::start(2);
+    let script = "for k in ann/a ann/b anna/a bob/a eve/a; do quorate put $k 1; done
+        quorate backup-key key; quorate backup b --recipient key.pub
+        for k in ann/a ann/c anna/a bob/a; do quorate put $k 2; done; quorate del ann/b; quorate del eve/a";
+    succeeds(shell(&cluster, script));
+    let restore = |options| shell(&cluster, &format!("quorate restore b --identity key {options}"));
+    fails(restore("--prefix ann/"), "--overwrite");
+    fails(restore("--prefix '' --overwrite"), "it is empty");
+    assert!(succeeds(restore("--prefix ann/ --overwrite")).contains("Restored 2 keys"));
+    assert_eq!(text(&cluster), "ann/a=1 ann/b=1 anna/a=2 bob/a=2");
+    succeeds(restore("--exclude eve/ --exclude bob/ --merge"));
+    assert_eq!(text(&cluster), "ann/a=1 ann/b=1 anna/a=1 bob/a=2");
+}
+
+#[test]
+fn shards_restore_each_key_once() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(2));
+    let (expected, here) = (fill(&old), old.dir.path());
+    succeeds(shell(&old, "quorate backup-key key; quorate backup b --recipient key.pub"));
+    let shard =
+        |number| format!("restore b --identity key{} --json --shard {number}/3", signer(&old));
+    let said = succeeds(quorate(&new, here, &shard(2)));
+    let some = contents(&new).len();
+    assert!((500..800).contains(&some) && said.contains(&format!(r#""keys":{some},"#)), "{said}");
+    let others = [1, 3].map(|number| Running::start(&new, here, &shard(number)));
+    others.into_iter().for_each(|mut it| assert!(it.0.wait().unwrap().success()));
+    assert!(contents(&new) == expected);
+}
+
+/// Counts the requests for lists and the writes that it has had, and answers nothing else differently.
+#[derive(Clone, Default)]
+struct Watch(std::sync::Arc<std::sync::Mutex<Vec<Option<Id>>>>);
+
+impl Meddler for Watch {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match &event {
+            Event::Request(_, Request::List { .. }) => self.0.lock().unwrap().push(None),
+            Event::Request(_, Request::Write { batch, .. }) => {
+                self.0.lock().unwrap().extend(batch.writes.iter().map(|it| Some(it.0)));
+            }
+            _ => {}
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Action>) {
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn a_long_restore_resumes_before_it_reads_the_namespace_and_trusts_no_key_that_has_gone() {
+    const KEYS: usize = 400;
+    let (old, mut new) = (TestCluster::start(1), TestCluster::start(1));
+    let (here, watch) = (old.dir.path(), Watch::default());
+    put_all(&old.client(), "large", KEYS, &[b'0'; 256 << 10]);
+    succeeds(shell(&old, "quorate backup-key key; quorate backup b --recipient key.pub"));
+    let own = watch.clone();
+    new.servers[0].start(move |replica| Meddled(replica, own.clone()));
+    new.wait_until_voting();
+    let line = format!("restore b --identity key{} --checkpoint place", signer(&old));
+    Running::start(&new, here, &line).until(|| here.join("place").exists());
+    let (place, written) = (fs::read(here.join("place")).unwrap(), contents(&new));
+
+    watch.0.lock().unwrap().clear();
+    assert!(succeeds(quorate(&new, here, &line)).contains("Resuming after"));
+    let seen = std::mem::take(&mut *watch.0.lock().unwrap());
+    let writes = seen.iter().flatten().collect::<std::collections::BTreeSet<_>>().len();
+    assert!(writes < KEYS / 2 && seen.is_sorted_by_key(Option::is_none), "{writes} writes");
+    assert!(contents(&new) == contents(&old) && !here.join("place").exists());
+
+    fs::write(here.join("place"), place).unwrap();
+    written.keys().for_each(|name| _ = new.client().delete(name).wait().unwrap());
+    assert!(succeeds(quorate(&new, here, &line)).contains("begins anew"));
+    assert!(contents(&new) == contents(&old));
+}
