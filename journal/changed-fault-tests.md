@@ -110,3 +110,16 @@ About 175 that quoted deleted code are gone, about 40 repaired, 6 new. Removed a
 listing-while-merging, merge-without-incarnations, merge-outlives-incarnation, unreadable-is-absent, shown-before-durable,
 vote-before-durable, clients-stop-repair, credential-saved-late, thief-sets-ceilings, thief-gets-promises, serial-repeats,
 checkup-ignores-ordinary-reads, forgotten-values-kept. They have since been [restored and run](mutants-on-ballots.md).
+
+## Restores close the namespace (0.5.0)
+
+A restore or a salvage now [waits for the owner](closing-a-namespace.md), so every test that ends one also reopens the namespace. `Dev::reopen` uses a copy of the owner's file with no record, so the tests of erased charters still begin with the thief let in.
+
+| Test | Change |
+|---|---|
+| `an_owner_shuts_…_out_before…` (four), and the known issue of the lost record | The owner can no longer go first. In `…never_gets_in…`, the credential keeps trying while `reopen` runs |
+| `hostile/erased_charters.rs` | The writes are made after the reopening, and member 3 stays down for the whole update. A signer whose revocation the restore has kept is a liar's. Two tests also keep the restore of 0.4.1 |
+| `a_member_that_hears_of_a_recovery…` (two) | The same verdicts, from the closure |
+| `a_recovery_from_a_client_delays_writes_by_a_round_trip_to_the_peers` | Deleted with that delay. `a_restore_by_an_earlier_release_needs_no_owner` takes its place |
+| `decide_copies_of_different_ages`, `a_restore_beside_a_declared_member_serves_readers` | `cluster restore` no longer waits for its era, so `reopen` and a listing must succeed instead |
+| The simulator's thief | Its void signature no longer counts after a recovery, which is stricter |

@@ -1,6 +1,6 @@
 # Repeating an erased revocation made saved keys unreadable for good
 
-**Found by** an independent tester, a model. 0.4.0 has it too. A small part is left.
+**Found by** an independent tester, a model. 0.4.0 has it too. 0.4.1 fixed most of it as below, and 0.5.0 the rest.
 
 **How it showed.** A restore erased a revocation or a rotation, and the credential that it had shut out wrote again. After `rotate --disks-restored`, every call on some keys timed out, although all servers voted.
 That took only a gateway that was still writing. With one server down and then another wiped, it hit 50 of 50 confirmed writes.
@@ -34,7 +34,7 @@ A rotation used to forget whom it had left out, after which every unlisted key s
 
 The two tests that begin with `rival_writes_of_two_signers`, and `of_two_void_signers_only_the_one_that_was_revoked_later_is_believed`, failed before.
 
-## What is left
+## What 0.4.1 left
 
 | Case | Why |
 |---|---|
@@ -42,4 +42,9 @@ The two tests that begin with `rival_writes_of_two_signers`, and `of_two_void_si
 | Two signers that the charter has forgotten. That takes a restore across two rotations, or a charter of 0.4.0 or with over 8,192 entries | The charter has the same bytes if one of them was left out before the copies were made, and its holder lies. Remembering every rotation would narrow it, and was not built, since it fills the room that revocations need |
 | Two writes from the eras of two different recoveries | A charter may have been in force in one era and not in the other. No test shows it |
 
-The first two have tests that begin with `known_issue` in `hostile/erased_charters.rs`.
+## The fix of 0.5.0
+
+A restored group now [serves nobody until the owner has signed a charter](../closing-a-namespace.md) that outranks every erased one. So no charter voids a write after an honest member has taken it. Part 3 and the rule for two signers are gone.
+The tests of `hostile/erased_charters.rs` keep their scenarios, and the two known issues pass. `writes_from_after_two_recoveries_block_no_key_when_a_charter_returns` covers the third case.
+
+A namespace that an earlier release restored is exposed to these three cases, and to rival writes of a void signer, until its owner signs any charter.

@@ -1,15 +1,18 @@
 # An erased era can be ahead of its restore's
 
-**Found by** a reader, a model. It is open.
+**Found by** a reader, a model. 0.5.0 fixes it.
 
 **How it shows.** The servers' clocks are an hour fast during a rotation, and are then set right. A restore erases the rotation, and its own era gets a lower number. A write is saved on three members, one of which lies.
-That liar shows the erased charter and a write of its era, and an update builds on that write. `known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore` shows it in virtual time.
+That liar shows the erased charter and a write of its era, and an update builds on that write.
 
 **The cause.** Only the clocks tell the operator how far eras may have got. It takes more than f wrong clocks, by more than the time from the rotation to the restore. The same can happen if the copies' own era is still ahead of the clocks, since eras then count by one.
 
 It does not happen if anybody shows the erased era to a server before `cluster restore`. Another group or a running gateway does that, and so does an owner who goes first, as the manual asks.
 
-## Three attempts
+**The fix** is that [every ballot and charter names the last recovery](../closing-a-namespace.md). The tests are in `hostile/closures.rs`, and `an_erased_era_that_fast_clocks_numbered_replaces_no_write_of_its_restore` was the known issue's.
+`a_second_restore_outranks_one_that_it_has_erased` covers two restores on real processes.
+
+## Three earlier attempts
 
 An erased charter can't know of its restore. So each attempt has a charter show the last recovery that its signer knew. Its serial does that with no new field: it follows the owner's clock, and the owner raises it to the recovery's time.
 A charter with a lower serial has *missed* that recovery. This covers the charters that releases stored, but no owner whose own clock was fast too.
@@ -32,7 +35,7 @@ We had guessed that refusing the charter is enough. But a charter begins every n
 `gaps` keeps the write in these tests, but takes away the tolerance of a dead member at every later rotation, in any namespace that has ever had a recovery. That is far more common than the bug. It also leaves a merge free to copy the liar's write.
 All three were taken out.
 
-What is left to try is a charter that lists each era which its line has begun since the last recovery, so that only the other numbers are doubted. That needs a new format of charters, the same rule in merges, and a bound on the list.
+We had next meant to try a charter that lists each era which its line has begun since the last recovery, so that only the other numbers are doubted. That needs a new format of charters, the same rule in merges, and a bound on the list.
 
 ## Options that were only weighed
 

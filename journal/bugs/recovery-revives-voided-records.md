@@ -17,4 +17,7 @@ Counting them again only in the restored group lost, since its slots can move to
 A merge now counts such a signature only if its own slots have been restored, or under an override. We had thought that moves rule this out, but a ledger follows the restore of the group that it merges from.
 This costs nothing, since an intact group now treats the record as it does with no recovery.
 
-In the restored group itself, one copy may be the only one that has a saved record, so the merge must take it. That is the stated limit that a liar's disk counts as a later copy.
+**So had the restored group itself,** until 0.5.0. There one copy may be the only one that has a saved record, so a merge took any. A member with no copy thus took a liar's, although the copies were from long after the rotation.
+The record now stays void if the watermarks of f+1 members have passed it without it, since an honest one of those has all that was ever saved there. `no_merge_in_a_restored_group_copies_a_record_that_was_void_on_the_copies` failed before.
+
+With fewer such copies, no watermark shows that the rotation was finished. That includes copies that a release before 0.4.0 made. It is the stated limit that a liar's disk counts as a copy.

@@ -32,3 +32,5 @@ Marked servers had made an exception for a salvage's fetches, because its era ou
 Holding the salvaged group like a copy lost, since it would need a `cluster restore` of its own.
 
 The test is `marked_old_owners_give_a_salvaged_group_its_keys_only_once_they_are_released`, and another runs the two groups' commands in the other order.
+
+Since 0.5.0 the namespace [stays closed](../closing-a-namespace.md) until the owner has come, and the test is `a_thief_whose_revocation_a_salvage_erased_never_gets_in`.

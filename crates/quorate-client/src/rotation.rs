@@ -16,7 +16,8 @@
 //! ```
 //!
 //! Keep the last [certificate](Rotator::certificate), and open the next `Rotator` with it. Servers whose
-//! disks are restored from an earlier time have forgotten it.
+//! disks are restored from an earlier time have forgotten it, and serve the namespace only once the owner has
+//! called [`Rotator::reopen`].
 
 mod erased;
 mod headway;
@@ -34,6 +35,7 @@ use quorate_protocol::formats::era::{Edition, EraReport};
 use quorate_protocol::map::{GroupId, Map};
 use quorate_protocol::rules::eras::{Eras, era_after, is_complete};
 use quorate_protocol::rules::quorum::Faults;
+use quorate_protocol::status::WHY_CLOSED;
 use quorate_protocol::time::Now;
 
 use self::erased::Seen;
@@ -66,6 +68,10 @@ pub enum RotationError {
     OwnKey,
     #[error("another copy of the owner's file has changed the data key or its holders meanwhile")]
     Overtaken,
+    #[error("the namespace is closed, because {WHY_CLOSED}")]
+    Closed,
+    #[error(transparent)]
+    File(#[from] quorate_files::Error),
     #[error("the servers' clocks are past the year 2099, or the last era has the highest number")]
     NoEraLeft,
     #[error("too few servers of group {group} have followed the change: {}", describe(.holdups))]
@@ -86,6 +92,8 @@ pub struct Rotator {
     /// What the cluster has, or is to be given.
     eras: Eras,
     seen: Seen,
+    /// The charter that it was opened with.
+    record: Option<Charter>,
     /// The last charter that said all that it had seen.
     kept: Option<(Charter, EraCertificate)>,
     /// Whether its charter is one that the cluster has had, and not just the one that it was opened with.
@@ -108,12 +116,14 @@ impl Rotator {
             client: Client::new(map, &owner.own_access(), options)?,
             eras: Eras::new(owner.namespace()),
             seen: Seen::default(),
+            record: None,
             kept: None,
             has_delivered: false,
         };
         if let Some(known) = known {
             let verified = rotator.verify(known.clone()).ok_or(OpenError::ForeignCharter)?;
             let charter = verified.charter().inspect(|charter| rotator.seen.add(charter));
+            rotator.record.clone_from(&charter);
             rotator.kept = charter.zip(Some(known.clone()));
         }
         Ok(rotator)
@@ -126,26 +136,21 @@ impl Rotator {
     }
 
     /// The same, with the owner's signature. There is none before the first revocation or rotation. After a restore
-    /// it stays the erased one, until [`latest`](Self::latest) has repeated that.
+    /// it stays the erased one, until [`reopen`](Self::reopen) has repeated that.
     pub fn certificate(&self) -> Option<&EraCertificate> {
         self.kept.as_ref().map(|(_, certificate)| certificate)
     }
 
     /// Learns the latest charter, and makes sure that 2f+1 of every group have it on disk. That includes one
-    /// which an interrupted call had agreed on. After a restore or a salvage it begins a new era, whose charter
-    /// says all that any known one has said.
+    /// which an interrupted call had agreed on. If another known charter says more, a new one repeats that.
+    ///
+    /// It fails if a restore or a salvage has closed the namespace, since only [`reopen`](Self::reopen) says whom
+    /// the owner still trusts.
     pub fn latest(&mut self) -> Result<&Charter, RotationError> {
         loop {
-            let agreed = self.register.read()?;
-            self.deliver()?;
-            if let Some(plan) = agreed {
-                self.seen.add(&plan);
-                // Whom it shuts out may have written in a later recovery's era.
-                let is_in_time = self.eras.last_recovery() < Some(plan.era);
-                if is_in_time && plan.edition() > self.charter().edition() {
-                    self.learn(self.owner.sign(plan)?);
-                    self.deliver()?;
-                }
+            self.catch_up()?;
+            if !self.eras.unanswered().is_empty() {
+                return Err(RotationError::Closed);
             }
             match self.repeat_erased() {
                 Err(RotationError::Overtaken) => {}
@@ -154,32 +159,21 @@ impl Rotator {
         }
     }
 
-    /// Gives the charter that it was opened with to restored servers that answer no client yet, so that whoever it
-    /// shuts out never gets in again. It then waits until they serve. If they do already, it is too late for that.
-    ///
-    /// In any case it ends the sessions of the [recalled](Self::recall_revoked) credentials.
-    pub fn offer_charter(&mut self) -> Result<(), RotationError> {
-        let surveys = self.wait_until(self.timeout, |_, _, _| true)?;
-        let Some((charter, certificate)) = self.kept.clone() else {
-            self.end_revoked_sessions();
-            return Ok(());
-        };
-        let (map, none) = (self.admin.map(), Eras::new(charter.namespace));
-        let serves = |reports: &[(usize, EraReport)]| {
-            let voters = reports.iter().filter(|(_, it)| it.is_voting);
-            Faults(map.faults()).is_quorum(voters.map(|(member, _)| *member))
-        };
-        // Whom it shuts out may have written in a later recovery's era. But a salvage, or a `cluster restore` that
-        // failed, begins such an era before any group serves.
-        let is_in_time = match self.eras.last_recovery() < Some(charter.era) {
-            true => surveys.lag(map, &none, serves).is_some(),
-            false => surveys.lag(map, &none, |reports| !serves(reports)).is_none(),
-        };
-        if is_in_time {
-            self.learn(certificate);
+    /// Exchanges certificates with the replicas, and delivers the register's plan if that is later.
+    fn catch_up(&mut self) -> Result<(), RotationError> {
+        let agreed = self.register.read()?;
+        self.deliver()?;
+        if let Some(plan) = agreed {
+            self.seen.add(&plan);
+            // A later recovery may have erased it.
+            let is_in_time = self.eras.last_recovery() < Some(plan.era)
+                && self.eras.unanswered().last() <= Some(&plan.last_reopened());
+            if is_in_time && plan.precedence() > self.charter().precedence() {
+                self.learn(self.owner.sign(plan)?);
+                self.deliver()?;
+            }
         }
-        self.end_revoked_sessions();
-        self.deliver().map(drop)
+        Ok(())
     }
 
     /// Makes a whole rotation: [`begin`](Self::begin), and then [`finish`](Self::finish).
@@ -306,7 +300,7 @@ impl Rotator {
             self.wait_until(self.timeout.saturating_add(COMPLETION), |faults, eras, reports| {
                 let bounds = reports
                     .iter()
-                    .filter_map(|(at, it)| Some((*at, it.known.charter.0, it.bounds?)));
+                    .filter_map(|(at, it)| Some((*at, it.known.charter_era(), it.bounds?)));
                 eras.is_in_recovery()
                     || is_complete(faults, eras.charter().era, &Vec::from_iter(bounds))
             })?;

@@ -89,6 +89,27 @@ pub fn write_public(path: &Path, kind: &str, payload: &impl BorshSerialize) -> R
     replace(path, line::encode(Secrecy::Public, kind, payload).as_bytes())
 }
 
+/// Edits what [`write_public`] wrote, or else the default. Processes that do this at once take turns.
+pub fn update_public<T: BorshSerialize + BorshDeserialize + Default>(
+    path: &Path,
+    kind: &str,
+    edit: impl FnOnce(&mut T),
+) -> Result<(), Error> {
+    let turn = std::fs::File::create(path.with_added_extension("lock"));
+    let _turn = turn.and_then(|it| it.lock().map(|()| it)).map_err(|it| Cause::Io(it).at(path))?;
+    let mut payload = read_public_or_default(path, kind)?;
+    edit(&mut payload);
+    write_public(path, kind, &payload)
+}
+
+/// [`read_public`], for a file that need not exist yet.
+pub fn read_public_or_default<T: BorshDeserialize + Default>(
+    path: &Path,
+    kind: &str,
+) -> Result<T, Error> {
+    read_public(path, kind).or_else(|it| if it.is_not_found() { Ok(T::default()) } else { Err(it) })
+}
+
 /// Like [`write_public`], but only the file's owner can read it.
 pub fn write_unshared(path: &Path, kind: &str, payload: &impl BorshSerialize) -> Result<(), Error> {
     disk::replace_with_mode(path, line::encode(Secrecy::Public, kind, payload).as_bytes(), 0o600)

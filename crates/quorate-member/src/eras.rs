@@ -72,9 +72,10 @@ impl<S: Storage> Replica<S> {
 
     fn send_certificates(&mut self, session: SessionId, known: EraSummary) {
         let Some(eras) = self.verifier.eras(&known.namespace) else { return };
+        let own = eras.summary();
         let is_news = |certificate: &&EraCertificate| match certificate {
-            EraCertificate::Recovery(_) => known.recovered < eras.last_recovery(),
-            _ => known.charter < eras.charter().edition(),
+            EraCertificate::Recovery(_) => known.recovered < own.recovered,
+            _ => !known.has_charters_of(&own),
         };
         for certificate in eras.certificates().filter(is_news) {
             self.sessions.reply(session, Reply::Era(certificate.clone()));
@@ -88,10 +89,17 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Refuses what would read or write the keys of a namespace that waits for its owner.
+    pub(crate) fn check_open(&self, namespace: &Namespace) -> Result<(), Refusal> {
+        let is_closed = self.verifier.eras(namespace).is_some_and(Eras::is_closed);
+        if is_closed { Err(Refusal::Closed) } else { Ok(()) }
+    }
+
     /// Whether a session's writer may use `ballot`. One that is void in the latest era may use none, or it
     /// could go on signing clocks.
     pub(crate) fn check_signer(&self, writer: &Holder, ballot: Ballot) -> Outcome {
         let Holder { namespace, key } = writer;
+        self.check_open(namespace)?;
         let eras = [ballot.era, self.verifier.latest_era(namespace)];
         let is_allowed = eras.into_iter().all(|era| self.verifier.may_sign(namespace, key, era));
         if is_allowed { Ok(()) } else { Err(Refusal::Inapplicable.into()) }
@@ -166,7 +174,8 @@ impl<S: Storage> Replica<S> {
                 | Cause::Lost(_)
                 | Cause::Unclaimed(_)
                 | Cause::Unverified(_)
-                | Cause::Disputed(..) => Holdup::Peers,
+                | Cause::Disputed(..)
+                | Cause::Closed => Holdup::Peers,
             })
         };
         let is_merging =

@@ -7,7 +7,7 @@ use super::{Outcome, Replica, SessionId};
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::{PublicKey, Verified};
 use quorate_protocol::fact::{Fact, Topic};
-use quorate_protocol::formats::era::MAX_MEMBERS;
+use quorate_protocol::formats::era::{EraCertificate, MAX_MEMBERS};
 use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
@@ -58,7 +58,34 @@ impl<S: Storage> Replica<S> {
             Fact::Warrant(grant, former) if !self.wants_warrant(grant.body.holder(), &former) => {
                 Ok(())
             }
-            fact => self.keep_if_news(fact),
+            fact => match fact.certificate() {
+                Some(certificate) => self.learn_certificate(certificate),
+                None => self.keep_if_news(fact),
+            },
+        }
+    }
+
+    /// Whether a charter is erased depends on the others that it knows, and not on how it was sent.
+    fn learn_certificate(&mut self, certificate: EraCertificate) -> Result<(), Unlearned> {
+        let is_recovery = matches!(certificate, EraCertificate::Recovery(_));
+        match self.verifier.eras(&certificate.namespace()) {
+            Some(eras) if !eras.is_news(&certificate) => Ok(()),
+            Some(eras) if !is_recovery && !eras.is_outranked_by(&certificate) => {
+                self.keep_if_news(Fact::Erased(certificate))
+            }
+            _ => self.keep_if_news(certificate.into()),
+        }
+    }
+
+    /// Stores the charter that a new one has just shown to be erased, or drops one that a new one has passed.
+    fn review_erased(&mut self, namespace: Namespace) {
+        let erased = self.verifier.eras(&namespace).and_then(|it| it.erased().cloned());
+        let (erased, topic) = (erased.map(Fact::Erased), Topic::Erased(namespace));
+        if erased.as_ref() != self.facts.get(&topic) {
+            match erased {
+                Some(fact) => self.keep(fact),
+                None => self.drop_fact(topic),
+            }
         }
     }
 
@@ -114,7 +141,7 @@ impl<S: Storage> Replica<S> {
             (_, Topic::Writer(holder) | Topic::Revoked(holder) | Topic::Warrant(holder)) => {
                 holder.namespace
             }
-            (_, Topic::Charter(namespace)) => namespace,
+            (_, Topic::Charter(namespace) | Topic::Erased(namespace)) => namespace,
             _ => return true,
         };
         self.draw_for_fact(namespace, fact)
@@ -147,12 +174,14 @@ impl<S: Storage> Replica<S> {
                 self.trim_revocations(holder.namespace, Some(holder));
             }
             Topic::Order(namespace) => self.apply_order(namespace),
-            Topic::Charter(namespace) => self.apply_charter_to_credentials(namespace),
+            Topic::Charter(namespace) => {
+                self.review_erased(namespace);
+                self.apply_charter_to_credentials(namespace);
+            }
             Topic::Writer(writer) => {
                 self.open_namespace(writer.namespace);
                 self.await_credential(writer);
             }
-            Topic::Recovery { namespace, .. } => self.seek_charter(namespace),
             Topic::Loss => self.staging.hurry(),
             Topic::Emergency(_) => {
                 self.staging.hurry();

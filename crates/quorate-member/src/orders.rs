@@ -63,6 +63,7 @@ impl<S: Storage> Replica<S> {
         let warrants = self.facts.holders(Topic::Warrant, namespace).map(Topic::Warrant);
         let certificates = self.verifier.eras(&namespace).into_iter().flat_map(Eras::certificates);
         let eras = certificates.map(|certificate| Fact::from(certificate.clone()).topic());
+        let eras = eras.chain([Topic::Erased(namespace)]);
         for topic in writers.chain(revoked).chain(warrants).chain(eras).collect::<Vec<_>>() {
             self.drop_fact(topic);
         }

@@ -2,9 +2,10 @@
 //!
 //! An honest member may hold the last copy of a write that was saved under it. To a merge, that member looks like
 //! a liar with a thief's write, and only the warrant tells them apart. Quorate's tools void a signer only from a
-//! new era on, so their namespaces have one only if a charter returns that a restore had erased.
+//! new era on, so their namespaces have one only if an erased charter returns to unmarked copies.
 
 use super::Replica;
+use super::pass::Host;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::formats::ballot::{Ballot, Era};
@@ -25,10 +26,17 @@ impl<S: Storage> Replica<S> {
     /// Whether `writer` could once sign in `era`. Until the first charter, every writer can.
     pub(crate) fn is_warranted(&self, writer: Holder, era: Era) -> bool {
         let warrant = self.facts.get(&Topic::Warrant(writer));
-        era <= warrant.and_then(Fact::warranted).unwrap_or(Era::FIRST)
+        let is_erased = |it: &&Fact| matches!(it, Fact::Warrant(_, former) if self.has_missed_recovery(former, era));
+        era <= warrant.filter(|it| !is_erased(it)).and_then(Fact::warranted).unwrap_or(Era::FIRST)
             && self.verifier.writer(&writer).is_some()
             && (self.verifier.eras(&writer.namespace))
                 .is_some_and(|eras| eras.admit(Ballot { era, ..Ballot::ZERO }))
+    }
+
+    /// Whether a recovery that `former` does not name came before `era`, so that it was not in force then.
+    fn has_missed_recovery(&self, former: &SignedCharter, era: Era) -> bool {
+        let charter = &former.1.body;
+        self.is_erased(&charter.namespace, Ballot::first_of(era).after(charter.last_reopened()))
     }
 
     /// Whether a warrant shows more than the latest charter does, and is within the bounds.

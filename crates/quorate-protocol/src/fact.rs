@@ -41,6 +41,8 @@ pub enum Fact {
     Loss(Signed<Loss>) = 12,
     /// An earlier map. It shows who could certify a horizon of some slots then.
     FormerMap(SignedMap) = 13,
+    /// A charter that a recovery has erased, and whose era is above the latest one's.
+    Erased(EraCertificate) = 14,
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -59,6 +61,7 @@ pub enum Topic {
     Warrant(Holder),
     Loss,
     FormerMap(Digest),
+    Erased(Namespace),
 }
 
 impl Topic {
@@ -77,6 +80,7 @@ impl Topic {
             Self::Ceiling(namespace)
             | Self::Proposal(Key { namespace, .. }, _)
             | Self::Charter(namespace)
+            | Self::Erased(namespace)
             | Self::Order(namespace)
             | Self::Recovery { namespace, .. } => Some(*namespace),
         }
@@ -106,6 +110,7 @@ impl Fact {
             Self::Loss(_) => Topic::Loss,
             Self::FormerMap(signed) => Topic::FormerMap(signed.body.digest()),
             Self::Charter(signed) => Topic::Charter(signed.1.body.namespace),
+            Self::Erased(certificate) => Topic::Erased(certificate.namespace()),
             Self::Warrant(grant, _) => Topic::Warrant(grant.body.holder()),
             Self::Recovery(signed) => {
                 let Recovery { namespace, group, .. } = signed.body;
@@ -125,6 +130,7 @@ impl Fact {
             Self::Charter(signed) => Some(EraCertificate::Charter(signed.clone())),
             Self::Recovery(signed) => Some(EraCertificate::Recovery(signed.clone())),
             Self::Rotation(decree) => Some(EraCertificate::Decree(decree.clone())),
+            Self::Erased(certificate) => Some(certificate.clone()),
             _ => None,
         }
     }
@@ -137,11 +143,7 @@ impl Fact {
 
     /// Whether it replaces `known`, which is on the same topic.
     pub fn outranks(&self, known: &Self) -> bool {
-        let edition = |fact: &Self| match fact {
-            Self::Charter(signed) => Some((signed.1.body.edition(), Some(signed.1.signature.0))),
-            Self::Rotation(decree) => Some((decree.edition(), None)),
-            _ => None,
-        };
+        let precedence = |fact: &Self| fact.certificate()?.precedence();
         match (self, known) {
             (Self::Incarnation(new), Self::Incarnation(old)) => new.body.number > old.body.number,
             (Self::Order(new), Self::Order(old)) => new.body.rank() > old.body.rank(),
@@ -149,7 +151,8 @@ impl Fact {
             (Self::Emergency(new), Self::Emergency(old)) => new.body.serial > old.body.serial,
             (Self::Loss(new), Self::Loss(old)) => new.body.0 > old.body.0,
             (Self::Warrant(..), _) => self.warranted() > known.warranted(),
-            _ => edition(self) > edition(known),
+            (Self::Erased(new), Self::Erased(old)) => new.era() > old.era(),
+            _ => precedence(self) > precedence(known),
         }
     }
 }

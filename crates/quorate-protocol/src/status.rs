@@ -2,6 +2,8 @@
 
 mod causes;
 
+pub use self::causes::WHY_CLOSED;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::bounded;
@@ -153,6 +155,8 @@ pub enum Cause {
     /// Too few members vote, and they don't all agree with any write of this key, or with its absence. The
     /// others could agree without some of these.
     Disputed(Id, #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
+    /// The namespace is closed until its owner reopens it. That matters more than any watermark.
+    Closed,
 }
 
 /// How far a replica has followed one peer.

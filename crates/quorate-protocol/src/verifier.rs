@@ -208,7 +208,7 @@ impl Verifier {
                     && admission.is_by(&cluster, &cluster.operator)
                     && revocation.is_by(&cluster, &admission.body.owner)
             }
-            Fact::Rotation(_) | Fact::Charter(_) | Fact::Recovery(_) => {
+            Fact::Rotation(_) | Fact::Charter(_) | Fact::Recovery(_) | Fact::Erased(_) => {
                 fact.certificate().and_then(|it| it.verify(&cluster)).is_some()
             }
             Fact::Warrant(grant, signed) => {

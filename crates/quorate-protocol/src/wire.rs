@@ -487,6 +487,8 @@ pub enum Refusal {
     OverQuota,
     #[error("the rest of the disk is kept for other namespaces, since this one has no quota")]
     OverShare,
+    #[error("the namespace is closed")]
+    Closed,
 }
 
 impl Refusal {

@@ -24,7 +24,9 @@ impl Exit {
             return Self::Unavailable;
         }
         let cause = match error.downcast_ref::<RotationError>() {
-            Some(RotationError::Overtaken | RotationError::Incomplete { .. }) => {
+            Some(
+                RotationError::Overtaken | RotationError::Closed | RotationError::Incomplete { .. },
+            ) => {
                 return Self::Unavailable;
             }
             Some(RotationError::Cluster(Error::OutcomeUnknown(_))) => return Self::Unavailable,

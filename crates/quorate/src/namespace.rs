@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use quorate_client::admin::record_namespace;
 use quorate_client::keys::{Owner, Role};
 use serde_json::json;
 
@@ -62,10 +63,21 @@ pub(crate) enum Command {
         /// The credentials that get the new key, as public keys or files. All others lose access
         #[arg(long, value_name = "CREDENTIAL", num_args = 1..)]
         keep: Vec<String>,
-        /// A group's disks were restored or salvaged. Repeat the revocations and the rotation that this may
-        /// have undone, and make a new data key. A namespace's first rotation also needs --keep
-        #[arg(long)]
+        /// The same as `reopen`
+        #[arg(long, hide = true)]
         disks_restored: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Open the namespace again after a restore or a salvage, and repeat the revocations that this may have undone
+    Reopen {
+        /// Let in only these credentials, and rotate the data key. The default is those that the rotation record lets in
+        #[arg(long, value_name = "CREDENTIAL", num_args = 1..)]
+        keep: Vec<String>,
+        /// Do without a rotation record. This affirms that no rotation has left a credential out since the disks were
+        /// copied, and that this copy of the owner's file has made every revocation since then
+        #[arg(long, conflicts_with = "keep")]
+        keep_all: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -94,6 +106,13 @@ impl Command {
                 let owner = Owner::create(&home.newest_map()?.cluster, &home.read_key()?)?;
                 owner.save(&path)?;
                 let namespace = owner.namespace().to_string();
+                // The operator's key may be on a medium that can't be written.
+                if let Err(error) = record_namespace(&home.recoveries_file(), owner.namespace()) {
+                    note(format_args!(
+                        "can't record the namespace ({error}), so name it to any `cluster restore` \
+                         from copies that are older"
+                    ));
+                }
                 report_secret((&path, global.json), json!({ "namespace": namespace }), namespace)?;
             }
             Self::Issue { credential, owner, role, expires_in, label } => {
@@ -122,8 +141,12 @@ impl Command {
                 }
             }
             Self::Credentials { owner } => issued::show(&owner, global.json)?,
-            Self::Rotate { keep, disks_restored, target } => {
-                rotate::rotate(&target, &keep, disks_restored, global)?
+            Self::Rotate { keep, disks_restored: false, target } => {
+                rotate::rotate(&target, &keep, global)?
+            }
+            Self::Rotate { keep, target, .. } => rotate::reopen(&target, &keep, false, global)?,
+            Self::Reopen { keep, keep_all, target } => {
+                rotate::reopen(&target, &keep, keep_all, global)?
             }
             Self::Operator(command) => return command.run(global),
             Self::Share { with, target } => rotate::share(&target, &with, global)?,

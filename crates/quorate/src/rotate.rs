@@ -1,4 +1,4 @@
-//! `namespace revoke`, `rotate` and `share`, each of which signs a charter.
+//! `namespace revoke`, `rotate`, `share` and `reopen`, each of which signs a charter.
 
 use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
@@ -120,7 +120,10 @@ impl Session {
                 }
             })
         });
-        let keys = keys.context("the rotation has stopped; run this again to resume")?;
+        let keys = keys.context(match self.rotator.charter().keyring.is_rotating {
+            true => "the rotation has stopped; run `quorate namespace rotate` to resume",
+            false => "erased writes can still return; run this again",
+        })?;
         _ = std::fs::remove_file(path);
         Ok(keys)
     }
@@ -151,33 +154,49 @@ pub(crate) fn revoke(
     Ok(report(global.json, json!({ "revoked": value }), format_args!("revoked {text}"))?)
 }
 
-pub(crate) fn rotate(
+fn take_lock(target: &Target) -> anyhow::Result<impl Sized> {
+    lock::take(&record_path(&target.owner).with_added_extension("lock"))?
+        .context("another command is rotating this namespace's key")
+}
+
+pub(crate) fn reopen(
     target: &Target,
     keep: &[String],
-    is_restored: bool,
+    keeps_all: bool,
     global: &Global,
 ) -> anyhow::Result<()> {
     let (owner, ref target) = target.load()?;
     let keep = target.holders(&owner, keep)?;
-    let _lock = lock::take(&record_path(&target.owner).with_added_extension("lock"))?
-        .context("another command is rotating this namespace's key")?;
-    if is_restored && keep.is_empty() {
+    let _lock = take_lock(target)?;
+    if keep.is_empty() && !keeps_all {
         read_record(&record_path(&target.owner)).context(
-            "only the rotation record shows what the restore has undone. Without it, repeat the \
-             revocations, and add --keep",
+            "nothing was done, since only the rotation record shows whom the owner has shut out. \
+             Name the credentials to let in with --keep. If the data key was never rotated, add \
+             --keep-all instead",
         )?;
     }
     let mut session = Session::open(&owner, target, global)?;
+    session.rotator.recall_revoked(issued::revoked(&target.owner, &owner));
+    let reopened = session.run(|rotator| rotator.reopen((!keep.is_empty()).then_some(&keep)));
+    reopened.context("can't reopen the namespace. Every group must vote first")?;
+    note("the namespace is open. Now waiting until no erased write can return");
+    let keys = session.finish(false)?;
+    let Era(generation) = session.rotator.charter().keyring.current;
+    let text = format!("reopened in generation {generation}; this run encrypted {keys} keys again");
+    Ok(report(global.json, json!({ "generation": generation, "keys": keys }), text)?)
+}
+
+pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyhow::Result<()> {
+    let (owner, ref target) = target.load()?;
+    let keep = target.holders(&owner, keep)?;
+    let _lock = take_lock(target)?;
+    let mut session = Session::open(&owner, target, global)?;
     let recorded = session.rotator.charter().keyring.current;
-    if is_restored {
-        session.rotator.recall_revoked(issued::revoked(&target.owner, &owner));
-        session.run(Rotator::offer_charter)?;
-    }
     let last = session.run(|rotator| rotator.latest().cloned())?;
     session.run(|rotator| rotator.check_unrevoked(&keep))?;
     let (Era(generation), is_rotating) = (last.keyring.current, last.keyring.is_rotating);
     ensure!(
-        is_rotating || is_restored || !keep.is_empty(),
+        is_rotating || !keep.is_empty(),
         "no rotation is under way; to begin one, name each credential that stays with --keep"
     );
     let revoked = session.run(Rotator::revoked_holders)?;
@@ -196,16 +215,11 @@ pub(crate) fn rotate(
     if is_rotating {
         note(format_args!("resuming the rotation to generation {generation}"));
     }
-    let mut keys = 0;
-    // No charter lists who has the first data key, so only --keep can replace that one.
-    let knows_members = last.keyring.current != Era::FIRST || !keep.is_empty();
-    if is_rotating || !knows_members {
-        keys = session.finish(!is_restored)?;
-    }
+    let mut keys = if is_rotating { session.finish(true)? } else { 0 };
     let is_leaked = is_rotating && !revoked.is_empty();
     // The command may be a mere repeat, from before those were given the key.
     ensure!(
-        !is_rotating || left_out.is_empty() || is_leaked || is_restored,
+        !is_rotating || left_out.is_empty() || is_leaked,
         "the rotation to generation {generation} is finished, but --keep leaves out {}, which that \
          rotation or `share` has let in. To lock them out, run this again",
         left_out.join(", ")
@@ -213,8 +227,7 @@ pub(crate) fn rotate(
     if is_leaked {
         note(format_args!("a revoked credential has generation {generation}, so another follows"));
     }
-    // A restore may have erased the only charter that shows who was given the key.
-    if knows_members && (is_restored || is_leaked || !is_rotating || wanted != members) {
+    if is_leaked || !is_rotating || wanted != members {
         // Credentials may have been shared or revoked while that rotation ended.
         let members = Vec::from_iter(session.rotator.charter().members().copied());
         let mut keep = if keep.is_empty() { members } else { keep };

@@ -8,7 +8,7 @@ use quorate_protocol::formats::messages::{self, Ask, Round, Tell};
 use quorate_protocol::map::{GroupId, Map, Node, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::quorum::Faults;
-use quorate_protocol::status::Status;
+use quorate_protocol::status::{Cause, Status};
 use quorate_protocol::wire::{Lookup, Refusal, Reply, Request, RequestId};
 use rand::RngExt;
 
@@ -31,6 +31,20 @@ pub struct Checkup {
     pub findings: BTreeMap<NodeId, Finding>,
     /// How many keys were read that f+1 members hold.
     pub keys: usize,
+}
+
+impl Checkup {
+    /// Whether an honest server says that the namespace waits for its owner. No read can be tested then.
+    pub fn is_closed(&self, map: &Map) -> bool {
+        let says_so = |node: &&NodeId| {
+            let status = self.statuses.get(*node).and_then(|it| it.as_ref().ok());
+            status.is_some_and(|it| it.stuck.iter().any(|it| it.cause == Cause::Closed))
+        };
+        map.layout
+            .groups
+            .values()
+            .any(|members| members.iter().filter(says_so).count() > map.faults())
+    }
 }
 
 impl Admin {
@@ -123,6 +137,9 @@ impl Exam<'_> {
                 self.found.findings.insert(node, Finding::default());
                 self.admin.endpoint.send(node, &Request::Sync);
             }
+        }
+        if self.found.is_closed(self.map) {
+            return self.found;
         }
         let sample = self.choose_keys();
         let (arrears, undisputed) = self.read(sample);

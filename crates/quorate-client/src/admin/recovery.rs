@@ -1,18 +1,17 @@
-//! Beginning an era in every namespace, once a group's disks have been restored or salvaged.
+//! Closing every namespace, once a group's disks have been restored or salvaged.
 //!
-//! The writes that such a group has lost are still validly signed. When the new era is complete, nobody can
-//! bring one back.
+//! The writes and charters that such a group has lost are still validly signed. Each owner then
+//! [reopens](crate::rotation::Rotator::reopen) its namespace, in an era in which none of them counts.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::crypto::{Cluster, SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
-use quorate_protocol::formats::era::{
-    EraCertificate, EraReport, Holdup, Loss, MAX_SURVEYED, Recovery, Remedy,
-};
+use quorate_protocol::formats::era::{EraCertificate, Loss, MAX_SURVEYED, Recovery, Remedy};
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::quota::{Order, Terms};
 use quorate_protocol::record::Namespace;
@@ -22,7 +21,7 @@ use quorate_protocol::time::Micros;
 use quorate_protocol::wire::{Reply, Request};
 
 use super::quorums::check_quorums;
-use super::surveys::Lag;
+use super::recorded::Recorded;
 use super::{Admin, Answers, Step, Surveys, status_in};
 use crate::rotation::RotationError;
 use crate::{Error, Reason};
@@ -33,6 +32,17 @@ const GRACE: Duration = Duration::from_secs(2);
 /// How many facts are offered before it waits for the servers' disks.
 const FACTS_AT_ONCE: usize = 256;
 
+/// What signing a recovery takes.
+#[derive(Clone, Debug)]
+struct Author {
+    cluster: Cluster,
+    operator: SecretKey,
+    remedy: fn(Ballot) -> Remedy,
+    clock: Micros,
+    path: PathBuf,
+    recorded: Recorded,
+}
+
 /// What the servers hold, before the operator begins a new era.
 #[derive(Clone, Debug)]
 pub struct Inventory {
@@ -42,8 +52,8 @@ pub struct Inventory {
     registers: BTreeSet<Namespace>,
     /// The latest quota or eviction that any server has of each namespace.
     orders: BTreeMap<Namespace, Signed<Order>>,
-    /// The era of the [`Loss`], once that is signed. It counts seconds, which a server's incarnations don't outrun.
-    loss: Era,
+    /// Present once the [`Loss`] is signed.
+    author: Option<Author>,
     /// Each namespace's lowest watermark in the group.
     floors: BTreeMap<Namespace, Ballot>,
     /// The members of the group that did not answer.
@@ -77,6 +87,29 @@ impl Inventory {
         self.registers.insert(namespace.register());
     }
 
+    /// Signs a new recovery for each of `some`, and records it before any server can see it.
+    fn sign(&mut self, some: &[Namespace]) -> Result<(), RotationError> {
+        let Some(author) = self.author.as_mut().filter(|_| !some.is_empty()) else { return Ok(()) };
+        for &namespace in some {
+            let eras = self.namespaces.get_mut(&namespace).expect("it is in the inventory");
+            let last = author.recorded.eras.entry(namespace).or_default();
+            *last = era_after(eras.latest().max(*last), author.clock)
+                .ok_or(RotationError::NoEraLeft)?;
+            let recovery = Recovery {
+                namespace,
+                era: *last,
+                group: self.group,
+                remedy: (author.remedy)(self.floors.get(&namespace).copied().unwrap_or_default()),
+                // The owner needs its register to reopen the namespace.
+                closes: !self.registers.contains(&namespace),
+            };
+            let signed = Signed::new(&author.cluster, &author.operator, recovery);
+            let certificate = EraCertificate::Recovery(Box::new(signed)).verify(&author.cluster);
+            eras.learn(certificate.ok_or(crate::OpenError::from(crate::keys::NotTheOperator))?);
+        }
+        Ok(author.recorded.write(&author.path)?)
+    }
+
     /// Servers keep no era of such a namespace.
     fn remove_evicted(&mut self) {
         for (namespace, _) in self.orders.iter().filter(|it| it.1.body.terms == Terms::Evicted) {
@@ -102,7 +135,7 @@ impl Admin {
             namespaces,
             registers,
             orders: BTreeMap::new(),
-            loss: Era::default(),
+            author: None,
             floors,
             silent,
             outdated,
@@ -196,90 +229,75 @@ impl Admin {
     }
 
     /// Surveys some namespaces, after offering the certificates of those that a server had `missed` the last time.
+    /// It replaces each recovery that a charter has overtaken.
     fn offer_some(
         &mut self,
         inventory: &mut Inventory,
         some: &[Namespace],
         missed: &mut BTreeSet<Namespace>,
         patience: (Duration, Duration),
-    ) -> Result<Surveys, Error> {
+    ) -> Result<Surveys, RotationError> {
         let owed = some.iter().filter(|it| missed.remove(*it));
         let offered =
             owed.flat_map(|it| inventory.namespaces[it].certificates()).cloned().collect();
         let surveys = self.survey_some(inventory, (offered, some), patience)?;
+        let overtaken = some.iter().filter(|it| inventory.namespaces[*it].is_overtaken());
+        inventory.sign(&Vec::from_iter(overtaken.copied()))?;
         missed.extend(some.iter().filter(|it| surveys.is_missed(&inventory.namespaces[*it])));
         Ok(surveys)
     }
 
-    /// Repeats the quotas and evictions, and begins the era of a restore in each namespace. It returns once 2f+1 of
-    /// every group have all that on disk.
+    /// Repeats the quotas and evictions, and closes each namespace with a restore. It returns once 2f+1 of every group
+    /// have all that on disk.
+    ///
+    /// The file `record` lists the eras that the operator has signed. Always give the same one.
     pub fn begin_restore(
         &mut self,
         inventory: &mut Inventory,
-        operator: &SecretKey,
+        (operator, record): (&SecretKey, &Path),
         timeout: Duration,
     ) -> Result<(), RotationError> {
-        self.begin_recovery(inventory, operator, timeout, |floor| Remedy::Restore { floor })
+        let remedy = |floor| Remedy::Restore { floor };
+        self.begin_recovery(inventory, (operator, record), timeout, remedy)
     }
 
     /// The same for a salvage.
     pub fn begin_salvage(
         &mut self,
         inventory: &mut Inventory,
-        operator: &SecretKey,
+        (operator, record): (&SecretKey, &Path),
         timeout: Duration,
     ) -> Result<(), RotationError> {
-        self.begin_recovery(inventory, operator, timeout, |_| Remedy::Salvage)
+        self.begin_recovery(inventory, (operator, record), timeout, |_| Remedy::Salvage)
     }
 
     fn begin_recovery(
         &mut self,
         inventory: &mut Inventory,
-        operator: &SecretKey,
+        (operator, record): (&SecretKey, &Path),
         timeout: Duration,
         remedy: fn(Ballot) -> Remedy,
     ) -> Result<(), RotationError> {
-        let (loss, clock) = self.record_loss(operator, timeout)?;
-        inventory.loss = loss;
+        let surveys = self.survey(Vec::new(), Vec::new(), (timeout, GRACE))?;
+        let (cluster, clock) = (self.map.cluster, surveys.unique_time(&self.map));
+        let mut recorded = Recorded::read(record)?;
+        let last = recorded.loss.max(surveys.last_loss.unwrap_or_default());
+        recorded.loss = era_after(last, clock).ok_or(RotationError::NoEraLeft)?;
+        recorded.namespaces.extend(inventory.namespaces());
+        recorded.write(record)?;
+        let loss = Fact::Loss(Signed::new(&cluster, operator, Loss(recorded.loss)));
+        self.store_facts(&[loss], timeout)?;
         let orders = Vec::from_iter(inventory.orders.values().cloned().map(Fact::Order));
         self.store_facts(&orders, timeout)?;
-        let (cluster, group) = (self.map.cluster, inventory.group);
-        for (&namespace, eras) in &mut inventory.namespaces {
-            let era = eras.next(clock).ok_or(RotationError::NoEraLeft)?;
-            let remedy = remedy(inventory.floors.get(&namespace).copied().unwrap_or_default());
-            let signed =
-                Signed::new(&cluster, operator, Recovery { namespace, era, group, remedy });
-            let certificate = EraCertificate::Recovery(Box::new(signed)).verify(&cluster);
-            eras.learn(certificate.ok_or(crate::OpenError::from(crate::keys::NotTheOperator))?);
-        }
-        match self.await_all(inventory, timeout, |_, _| true)?.into_values().next() {
-            Some((group, holdups)) => Err(RotationError::Incomplete { group, holdups }),
-            None => Ok(()),
-        }
-    }
 
-    /// Signs a [`Loss`]. Once 2f+1 of every group have that on disk, it returns its era, and the time that
-    /// numbers new eras.
-    fn record_loss(
-        &mut self,
-        operator: &SecretKey,
-        timeout: Duration,
-    ) -> Result<(Era, Micros), RotationError> {
-        let surveys = self.survey(Vec::new(), Vec::new(), (timeout, GRACE))?;
-        let clock = surveys.unique_time(&self.map);
-        let era = era_after(surveys.last_loss.unwrap_or_default(), clock);
-        let era = era.ok_or(RotationError::NoEraLeft)?;
-        let loss = Fact::Loss(Signed::new(&self.map.cluster, operator, Loss(era)));
-        self.store_facts(&[loss], timeout)?;
-        Ok((era, clock))
+        let (operator, path) = (operator.clone(), record.into());
+        inventory.author = Some(Author { cluster, operator, remedy, clock, path, recorded });
+        inventory.sign(&Vec::from_iter(inventory.namespaces.keys().copied()))?;
+        self.deliver_recoveries(inventory, timeout)
     }
 
     /// Returns once 2f+1 of every group have these on disk.
-    pub(crate) fn store_facts(
-        &mut self,
-        facts: &[Fact],
-        timeout: Duration,
-    ) -> Result<(), RotationError> {
+    fn store_facts(&mut self, facts: &[Fact], timeout: Duration) -> Result<(), RotationError> {
         facts.chunks(FACTS_AT_ONCE).try_for_each(|some| self.store_at_once(some, timeout))
     }
 
@@ -299,7 +317,9 @@ impl Admin {
         &mut self,
         inventory: &mut Inventory,
         timeout: Duration,
-    ) -> Result<BTreeSet<NodeId>, Error> {
+    ) -> Result<BTreeSet<NodeId>, RotationError> {
+        // It counts seconds, which a server's incarnations don't outrun.
+        let Era(number) = inventory.author.as_ref().map_or(Era(0), |it| it.recorded.loss);
         let (began, all) = (Instant::now(), Vec::from_iter(inventory.namespaces.keys().copied()));
         let members = self.map.layouts().flat_map(|it| it.members(inventory.group));
         let mut held = BTreeSet::from_iter(members.copied());
@@ -318,8 +338,7 @@ impl Admin {
                 }
             }
             let request = self.next_request();
-            let release =
-                Request::Release { request, epoch: self.map.epoch(), number: inventory.loss.0 };
+            let release = Request::Release { request, epoch: self.map.epoch(), number };
             let requests = [Request::Map(self.map.signed().clone()), release];
             let answers = self.ask(ready, &requests, GRACE, |reply| match reply {
                 Reply::Done { request: answered } if answered == request => Step::Finish(()),
@@ -333,33 +352,12 @@ impl Admin {
         }
     }
 
-    /// Waits for those eras to complete. Returns the namespaces whose era has not, and why.
-    pub fn await_recovery(
+    /// Delivers each namespace's certificates, until 2f+1 of every group have them.
+    fn deliver_recoveries(
         &mut self,
         inventory: &mut Inventory,
         timeout: Duration,
-    ) -> Result<BTreeMap<Namespace, Holdup>, Error> {
-        // Only the owner can decide a register's write, and its next command does.
-        let registers = inventory.registers.clone();
-        let has_entered = |eras: &Eras, report: &EraReport| {
-            registers.contains(&report.known.namespace)
-                || report
-                    .bounds
-                    .is_some_and(|it| it.watermark.min(it.horizon.ballot).era >= eras.latest())
-        };
-        let left = self.await_all(inventory, timeout, has_entered)?.into_iter();
-        let worst =
-            |(_, holdups): Lag| holdups.into_iter().map(|it| it.1).max().unwrap_or(Holdup::Peers);
-        Ok(left.map(|(namespace, lag)| (namespace, worst(lag))).collect())
-    }
-
-    /// Delivers each namespace's certificates, until 2f+1 of every group have them and are done.
-    fn await_all(
-        &mut self,
-        inventory: &mut Inventory,
-        timeout: Duration,
-        is_done: impl Fn(&Eras, &EraReport) -> bool,
-    ) -> Result<BTreeMap<Namespace, Lag>, Error> {
+    ) -> Result<(), RotationError> {
         let (began, mut left) =
             (Instant::now(), Vec::from_iter(inventory.namespaces.keys().copied()));
         let mut missed = BTreeSet::new();
@@ -370,17 +368,15 @@ impl Admin {
                     self.offer_some(inventory, some, &mut missed, (timeout, waited / 4))?;
                 for namespace in some {
                     let eras = &inventory.namespaces[namespace];
-                    let lag = surveys.lag(&self.map, eras, |reports| {
-                        reports.iter().filter(|it| is_done(eras, &it.1)).count()
-                            >= self.map.quorum()
-                    });
+                    let lag = surveys.lag(&self.map, eras, |it| it.len() >= self.map.quorum());
                     lags.extend(lag.map(|lag| (*namespace, lag)));
                 }
             }
-            if lags.is_empty() || waited >= timeout {
-                return Ok(lags);
+            left = lags.keys().copied().collect();
+            let Some((group, holdups)) = lags.into_values().next() else { return Ok(()) };
+            if waited >= timeout {
+                return Err(RotationError::Incomplete { group, holdups });
             }
-            left = lags.into_keys().collect();
             std::thread::sleep(POLL);
         }
     }

@@ -1,12 +1,12 @@
-//! Repeats what the owner's charters have said, although a restore has erased them.
+//! Reopens a namespace after a restore or a salvage, and repeats what the erased charters have said.
 //!
-//! An erased charter is not delivered again, since whoever it shuts out may have written meanwhile, and another copy
-//! of the owner's file may have outranked it. A new charter says the same from a new era on.
+//! An erased charter is not delivered again, since another copy of the owner's file may have outranked it. A new
+//! charter says the same from a new era on.
 
 #[cfg(test)]
 mod model;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_protocol::crypto::PublicKey;
@@ -21,8 +21,9 @@ pub(super) struct Seen {
     pub(super) edition: Edition,
     data_keys: BTreeSet<Era>,
     revoked: BTreeSet<PublicKey>,
-    /// Of the last charter that has the latest data key.
-    rotation: Option<(Keyring, Edition)>,
+    reopened: BTreeMap<Era, Era>,
+    /// Of the last charter that has the latest data key. A key from after a recovery is later than any from before.
+    rotation: Option<(Keyring, (Era, Era, Edition))>,
     /// Who may have been given that key.
     holders: BTreeSet<PublicKey>,
 }
@@ -32,13 +33,14 @@ impl Seen {
         let (Keyring { current, previous, .. }, edition) = (charter.keyring, charter.edition());
         self.edition = self.edition.max(edition);
         self.data_keys.extend(charter.retired.keys().chain([&current, &previous]));
+        self.reopened.extend(&charter.reopened);
         self.revoked.extend(charter.listed.keys().filter(|key| charter.has_revoked(key)));
         // Release 0.2.0 counted its rotations by one, so such a number may name two of them.
         let is_same_key = self.data_key() == current && previous.0 + 1 < current.0;
-        let is_later =
-            self.rotation.is_none_or(|(it, then)| (it.current, then) < (current, edition));
+        let recovery = if current > Era::FIRST { charter.last_reopened() } else { Era(0) };
+        let is_later = self.rotation.is_none_or(|(_, then)| then < (recovery, current, edition));
         if is_later {
-            self.rotation = Some((charter.keyring, edition));
+            self.rotation = Some((charter.keyring, (recovery, current, edition)));
             self.holders.retain(|_| is_same_key);
         }
         if is_later || is_same_key {
@@ -55,6 +57,7 @@ impl Seen {
     /// Whether `charter` outranks them all, and has their revocations and their last rotation.
     pub(super) fn is_said_by(&self, charter: &Charter) -> bool {
         self.edition <= charter.edition()
+            && self.reopened.keys().last() <= Some(&charter.last_reopened())
             && self.data_key() <= charter.keyring.current
             && self.unrevoked(charter).is_empty()
     }
@@ -70,8 +73,16 @@ impl Seen {
     }
 
     /// The successor of the charter in force that says all of it. It voids nobody below `era`.
-    fn repeat(&self, last: &Charter, era: Era) -> Result<Charter, CharterError> {
-        let (mut next, unrevoked) = (last.clone(), self.unrevoked(last));
+    ///
+    /// If `members` are given, it also begins a rotation that keeps only those.
+    fn repeat(
+        &self,
+        last: &Charter,
+        era: Era,
+        members: Option<&BTreeSet<PublicKey>>,
+    ) -> Result<Charter, CharterError> {
+        let (mut next, unrevoked) =
+            (last.clone().reopen(self.reopened.clone()), self.unrevoked(last));
         let kept = &self.holders - &self.revoked;
         let left_out = last.members().filter(|key| !kept.contains(key));
         next.listed.extend(left_out.map(|key| (*key, Listing::LeftOut(era))));
@@ -90,10 +101,12 @@ impl Seen {
         // A rotation that is under way begins again, or it would end on a thief's key, or pass over later writes.
         // One also makes room.
         let is_spoilt = erased.is_some() || unrevoked.iter().any(|key| self.holders.contains(key));
-        if next.keyring.is_rotating && is_spoilt
+        if members.is_some()
+            || next.keyring.is_rotating && is_spoilt
             || !next.keyring.is_rotating && next.listed.len() > MAX_LISTED
         {
-            let members = next.members().map(|key| (*key, Bytes::new())).collect();
+            let members = members.cloned().unwrap_or_else(|| next.members().copied().collect());
+            let members = members.into_iter().map(|key| (key, Bytes::new())).collect();
             (next.era, next.keyring.is_rotating) = (last.era, false);
             next = next.rotate(era, members)?;
         }
@@ -104,40 +117,91 @@ impl Seen {
     /// Whether a [repeat](Self::repeat) would add anything to `last`.
     fn adds_to(&self, last: &Charter) -> bool {
         let era = Era(last.era.0.saturating_add(1));
-        let is_same = || self.repeat(last, era) == Ok(Charter { era, ..last.clone() });
+        let is_same = || self.repeat(last, era, None) == Ok(Charter { era, ..last.clone() });
         !self.is_said_by(last) || era > last.era && !is_same()
     }
 }
 
+/// Whether the last rotation of `record` was erased. Another copy of the owner's file may since have made a later
+/// one, without knowing whom that had left out.
+fn lacks_key_of(charter: &Charter, record: &Charter) -> bool {
+    let (Keyring { current, previous, .. }, key) = (charter.keyring, record.keyring.current);
+    ![Era::FIRST, current, previous].contains(&key) && !charter.retired.contains_key(&key)
+}
+
 impl Rotator {
-    /// Notes credentials that the owner has revoked before. [`latest`](Self::latest) lists any that a restore has undone.
+    /// Notes credentials that the owner has revoked before. [`reopen`](Self::reopen) lists any that a restore has undone.
     pub fn recall_revoked(&mut self, holders: impl IntoIterator<Item = PublicKey>) {
         let own = self.owner.key.public();
         self.seen.revoked.extend(holders.into_iter().filter(|key| *key != own));
     }
 
-    /// Ends the sessions of the revoked credentials that its charter lets in. Unlike a new charter, that needs no
-    /// group that serves.
-    pub(super) fn end_revoked_sessions(&mut self) {
-        let charter = self.eras.charter();
-        let admitted = self.seen.revoked.iter().filter(|key| charter.allows(key, charter.era));
-        let revocations = Vec::from_iter(admitted.map(|key| self.owner.revoke(*key)));
-        // The charter that follows shuts them out even where these find no room, so nothing may keep it from coming.
-        _ = self.admin.store_facts(&revocations, self.timeout);
+    /// Has the servers serve the namespace again after a restore or a salvage. It lets in only the owner and `keep`,
+    /// or else whom the last known rotation kept. Either way it begins a rotation, since the restore may have erased
+    /// the only charter that shows who had the data key. With neither, it lets in all who are not revoked.
+    ///
+    /// Call [`finish`](Self::finish) next.
+    pub fn reopen(&mut self, keep: Option<&[PublicKey]>) -> Result<(), RotationError> {
+        loop {
+            self.catch_up()?;
+            let members = self.members_after_recovery(keep)?;
+            let closed = self.eras.unanswered().clone();
+            let published = self.publish_repeat(|seen, last, era| {
+                let next = seen.repeat(last, era, members.as_ref())?;
+                Ok(next.reopen(closed.into_iter().map(|recovery| (recovery, era))))
+            });
+            if !matches!(published, Err(RotationError::Overtaken)) {
+                return published.and_then(|()| self.latest().map(drop));
+            }
+        }
     }
 
-    /// One charter says it all, so that no interruption leaves a later one that has only a part. After a recovery it
-    /// is signed even if it adds nothing, so that no erased charter can outrank its successors.
+    fn members_after_recovery(
+        &mut self,
+        keep: Option<&[PublicKey]>,
+    ) -> Result<Option<BTreeSet<PublicKey>>, RotationError> {
+        let kept = match keep {
+            Some(keep) => {
+                self.check_unrevoked(keep)?;
+                if let Some(key) = keep.iter().find(|key| self.seen.revoked.contains(key)) {
+                    return Err(CharterError::Revoked(*key).into());
+                }
+                keep.to_vec()
+            }
+            None if self.seen.data_key() > Era::FIRST => {
+                let holders = self.seen.holders.difference(&self.seen.revoked);
+                let record = self.record.as_ref().filter(|it| lacks_key_of(self.charter(), it));
+                let holders = holders.filter(|key| record.is_none_or(|it| it.allows(key, it.era)));
+                let mut holders = Vec::from_iter(holders.copied().take(MAX_MEMBERS));
+                let ended = self.exchange_revocations(&[], &holders)?;
+                holders.retain(|key| !ended.contains(key));
+                holders
+            }
+            None => return Ok(None),
+        };
+        Ok(Some(kept.into_iter().chain([self.owner.key.public()]).collect()))
+    }
+
+    /// One charter says it all, so that no interruption leaves a later one that has only a part. If an erased charter
+    /// or a recovery from before 0.5.0 began the latest era, it is signed even if it adds nothing.
     pub(super) fn repeat_erased(&mut self) -> Result<(), RotationError> {
-        let (last, edition) = (self.charter().clone(), self.seen.edition);
-        let is_outdated = self.eras.is_in_recovery() && last.era > Era::FIRST;
-        if !is_outdated && !self.seen.adds_to(&last) {
+        let is_outdated = self.eras.is_in_recovery() && self.charter().era > Era::FIRST;
+        if !is_outdated && !self.seen.adds_to(self.charter()) {
             return Ok(());
         }
+        self.publish_repeat(|seen, last, era| seen.repeat(last, era, None))
+    }
+
+    /// Publishes what `next` makes of the charter in a new era, unless it learns of another certificate first.
+    fn publish_repeat(
+        &mut self,
+        next: impl FnOnce(&Seen, &Charter, Era) -> Result<Charter, CharterError>,
+    ) -> Result<(), RotationError> {
+        let (known, edition) = (self.eras.summary(), self.seen.edition);
         let era = self.next_era()?;
-        if self.seen.edition != edition || *self.charter() != last {
+        if (self.eras.summary(), self.seen.edition) != (known, edition) {
             return Err(RotationError::Overtaken);
         }
-        self.succeed(edition, self.seen.repeat(&last, era)?)
+        self.succeed(edition, next(&self.seen, self.charter(), era)?)
     }
 }

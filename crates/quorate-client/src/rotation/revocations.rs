@@ -69,7 +69,7 @@ impl Rotator {
 
     /// Gives every replica the revocations of `revoked`. Returns those of `asked` that a quorum of any group
     /// shows, and some of those whose signatures still count.
-    fn exchange_revocations(
+    pub(super) fn exchange_revocations(
         &mut self,
         revoked: &[PublicKey],
         asked: &[PublicKey],

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use quorate_client::cut::{Cut, Settings};
 use quorate_client::keys::{Access, Role};
-use quorate_client::rotation::{Era, Rotator};
+use quorate_client::rotation::{Era, RotationError, Rotator};
 use quorate_client::{Client, Options};
 use quorate_member::{Event, Machine, Output, SessionId};
 use quorate_protocol::crypto::PublicKey;
@@ -518,7 +518,11 @@ fn a_bookmark_holds_only_until_the_next_restore() {
     assert_eq!(rotator.finish(end.clone(), |_, _| {}).unwrap(), 0);
     let mut admin = cluster.admin();
     let mut inventory = admin.inventory(0, &[], PATIENCE).unwrap();
-    admin.begin_restore(&mut inventory, &cluster.operator, PATIENCE).unwrap();
+    let record = tempfile::tempdir().unwrap();
+    let operator = (&cluster.operator, &*record.path().join("recoveries"));
+    admin.begin_restore(&mut inventory, operator, PATIENCE).unwrap();
+    assert!(matches!(rotator.finish(end.clone(), |_, _| {}), Err(RotationError::Closed)));
+    rotator.reopen(None).unwrap();
     assert_eq!(rotator.finish(end, |_, _| {}).unwrap(), 1);
 }
 

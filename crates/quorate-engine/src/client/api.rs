@@ -15,6 +15,7 @@ use quorate_protocol::offence::Offence;
 use quorate_protocol::record::{Id, Key};
 pub use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, CLOCK_TOLERANCE, Times};
 use quorate_protocol::rules::eras::Eras;
+use quorate_protocol::status::WHY_CLOSED;
 use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
@@ -137,6 +138,10 @@ fn blame(unanswered: &[String]) -> String {
 }
 
 fn describe(obstacles: &[(String, Obstacle)]) -> String {
+    let closed = obstacles.iter().filter(|(_, why)| *why == Obstacle::Refused(Refusal::Closed));
+    if 2 * closed.count() > obstacles.len() {
+        return format!("{}, because {WHY_CLOSED}", Refusal::Closed);
+    }
     let each: Vec<String> = obstacles.iter().map(|(name, why)| format!("{name}: {why}")).collect();
     each.join("; ")
 }

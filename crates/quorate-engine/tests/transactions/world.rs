@@ -185,7 +185,8 @@ impl World {
     pub fn announce_recovery(&mut self) {
         let (operator, namespace) = (SecretKey::from_seed([1; 32]), Namespace([0; 8]));
         let cluster = Cluster { operator: operator.public(), nonce: 0 };
-        let recovery = Recovery { namespace, era: Era(2), group: 0, remedy: Remedy::Salvage };
+        let recovery =
+            Recovery { namespace, era: Era(2), group: 0, remedy: Remedy::Salvage, closes: true };
         let signed = EraCertificate::Recovery(Signed::new(&cluster, &operator, recovery).into());
         let mut eras = Eras::new(namespace);
         eras.learn(signed.verify(&cluster).unwrap());

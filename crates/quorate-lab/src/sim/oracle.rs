@@ -185,7 +185,8 @@ impl World {
                     let ballot = write.header.ballot;
                     let is_identity = write.header.inherited_origin.is_some();
                     self.env.add("request: identity write", is_identity.into());
-                    self.env.add("request: write under a kept promise", (ballot.step > 0).into());
+                    self.env
+                        .add("request: write under a kept promise", (!ballot.is_prepared()).into());
                     let write = HashedWrite::new(Key { id, ..self.keys[0] }, write);
                     self.oracle.writes.note_sent(*write.key(), write.rank(), self.env.now);
                     if !self.oracle.writes.add(write, Author::Client) {

@@ -1,4 +1,4 @@
-//! The namespace's owner, who revokes the thief's credential and rotates the data key.
+//! The namespace's owner, who revokes the thief's credential, rotates the data key, and reopens the namespace.
 //!
 //! It takes the liars to agree with it, so that it goes on with the fewest honest answers that a real owner might.
 
@@ -49,19 +49,22 @@ pub struct Owner {
     /// What honest servers have said since its last charter, and in which epoch.
     pub reports: BTreeMap<usize, (Epoch, EraReport)>,
     is_scheduled: bool,
+    /// Whether too few servers have the charter that reopened the namespace.
+    is_reopening: bool,
     /// The key that it last tried to re-encrypt.
     tried: Option<usize>,
 }
 
 impl Owner {
     pub fn new(namespace: Namespace) -> Self {
-        let (agenda, unreachable, reports, is_scheduled) = Default::default();
+        let (agenda, unreachable, reports, is_scheduled, is_reopening) = Default::default();
         let (eras, stage) = (Eras::new(namespace), Stage::Idle);
-        Self { eras, agenda, stage, unreachable, reports, is_scheduled, tried: None }
+        Self { eras, agenda, stage, unreachable, reports, is_scheduled, is_reopening, tried: None }
     }
 
     pub fn is_done(&self) -> bool {
-        self.agenda.is_empty() && self.stage == Stage::Idle
+        let is_open = !self.eras.is_closed() && !self.is_reopening;
+        is_open && self.agenda.is_empty() && self.stage == Stage::Idle
     }
 
     pub fn reencrypted(&mut self, key: usize) {
@@ -99,6 +102,29 @@ impl World {
         self.env.trace(Host::Operator, format_args!("signs the charter {:?}", charter.edition()));
         self.note_certificate(&self.operator.charter(charter));
         self.owner.reports.clear();
+    }
+
+    /// Signs the charter that ends a closure. It has lost no record, so it lets in whom it did before.
+    pub fn reopen(&mut self) {
+        self.env.count("era: namespace reopened");
+        let (era, eras) = (self.next_era(), &self.owner.eras);
+        let charter = eras.charter().clone().reopen(eras.unanswered().iter().map(|it| (*it, era)));
+        self.sign_charter(Charter { era, ..charter });
+        self.owner.is_reopening = true;
+        self.wake_owner();
+    }
+
+    fn has_every_group_its_charter(&self) -> bool {
+        let (map, own) = (self.operator.map(), self.owner.eras.summary());
+        let has_it = |node: &&NodeId| {
+            let (index, reports) = (node.0 as usize, &self.owner.reports);
+            self.servers[&index].liar
+                || reports.get(&index).is_some_and(|it| it.1.known.covers(&own))
+        };
+        map.layout
+            .groups
+            .values()
+            .all(|members| members.iter().filter(has_it).count() >= map.quorum())
     }
 
     /// Gives a credential the data keys, if it needs them.
@@ -154,7 +180,7 @@ impl World {
             }
             let (epoch, report) = self.owner.reports.get(&(node.0 as usize))?;
             let counts = *epoch == map.epoch() && report.is_voting;
-            Some((member, report.known.charter.0, report.bounds.filter(|_| counts)?))
+            Some((member, report.known.charter_era(), report.bounds.filter(|_| counts)?))
         };
         map.layout.groups.values().all(|members| {
             let reports = Vec::from_iter(members.iter().enumerate().filter_map(report));
@@ -178,12 +204,15 @@ impl World {
         let (charter, patience) =
             (self.owner.eras.charter().clone(), 4 * self.plan.storm + self.env.now / 8);
         match &self.owner.stage {
+            // The operator says when a restore has ended.
+            _ if self.owner.eras.is_closed() && self.oracle.restores.is_under_way() => {}
+            _ if self.owner.eras.is_closed() => self.reopen(),
+            _ if self.owner.is_reopening && !self.has_every_group_its_charter() => {
+                self.tell_charter();
+            }
+            _ if self.owner.is_reopening => self.owner.is_reopening = false,
             Stage::Idle => {
                 self.owner.agenda.pop_front().into_iter().for_each(|it| self.begin_deed(it))
-            }
-            Stage::Completing { .. } if self.owner.eras.latest() > charter.era => {
-                self.env.count("era: overtaken by a recovery");
-                self.begin_deed(Deed::Revoke);
             }
             Stage::Completing { .. }
                 if !self.is_era_complete() || self.oracle.restores.is_under_way() =>

@@ -9,7 +9,7 @@ use quorate_member::Origin;
 use quorate_protocol::crypto::{Signed, encode};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
-use quorate_protocol::formats::era::{EraCertificate, EraReport, Recovery, Remedy};
+use quorate_protocol::formats::era::{Charter, EraCertificate, EraReport, Recovery, Remedy};
 use quorate_protocol::map::{Epoch, GroupId, Phase};
 use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::rules::eras::Eras;
@@ -31,6 +31,8 @@ enum Stage {
     /// What each honest member has said.
     Surveying(BTreeMap<usize, Vec<EraReport>>),
     Announcing(Vec<EraCertificate>),
+    /// The owner reopens the namespace. The restore may have erased a charter that fast clocks numbered.
+    Reopening(Option<EraCertificate>),
 }
 
 #[derive(Default)]
@@ -68,6 +70,7 @@ impl World {
             Stage::Copying => self.copy_or_restore(),
             Stage::Surveying(heard) => self.survey_copies(heard.clone()),
             Stage::Announcing(certificates) => self.announce_restore(certificates.clone()),
+            Stage::Reopening(erased) => self.await_owner(erased.clone()),
         }
         if self.restorer.left > 0 {
             let latency = self.plan.weather.latency;
@@ -157,10 +160,13 @@ impl World {
                 self.restorer.is_floor_low = bounds().any(|it| it.horizon.ballot > floor);
             }
             let shown =
-                reports().map(|it| it.known.charter.0.max(it.known.recovered.unwrap_or_default()));
+                reports().map(|it| it.known.chartered.max(it.known.recovered.unwrap_or_default()));
             let era = self.next_era().max(Era(shown.max().unwrap_or_default().0.saturating_add(1)));
             let (group, remedy) = (self.restorer.target.0, Remedy::Restore { floor });
-            certificates.push(self.sign_recovery(Recovery { namespace, era, group, remedy }));
+            // The hostile tenant would never reopen its own, so it is restored as release 0.4.1 did.
+            let closes = namespace == self.keys[0].namespace;
+            let recovery = Recovery { namespace, era, group, remedy, closes };
+            certificates.push(self.sign_recovery(recovery));
         }
         self.restorer.stage = Stage::Announcing(certificates);
     }
@@ -171,6 +177,7 @@ impl World {
         let certificate = EraCertificate::Recovery(signed.into());
         if recovery.namespace == self.keys[0].namespace {
             self.note_certificate(&certificate);
+            self.wake_owner();
             self.bank.recovered = self.bank.recovered.max(recovery.era);
         }
         certificate
@@ -179,7 +186,13 @@ impl World {
     /// The certificate that begins a salvage's era.
     pub fn sign_salvage(&mut self, group: GroupId) -> EraCertificate {
         let (namespace, era) = (self.keys[0].namespace, self.next_era());
-        self.sign_recovery(Recovery { namespace, era, group, remedy: Remedy::Salvage })
+        self.sign_recovery(Recovery {
+            namespace,
+            era,
+            group,
+            remedy: Remedy::Salvage,
+            closes: true,
+        })
     }
 
     fn announce_restore(&mut self, certificates: Vec<EraCertificate>) {
@@ -191,16 +204,47 @@ impl World {
                 .filter(|it| self.servers[it].origin != Origin::Own);
             let marked = Vec::from_iter(marked);
             if marked.is_empty() {
-                return self.end_restore();
+                self.restorer.stage = Stage::Reopening(self.sign_fast_charter());
+                return;
             }
             let Era(number) = self.owner.eras.last_recovery().unwrap_or_default();
             marked.into_iter().for_each(|it| {
                 self.visit_as_operator(it, Request::Release { request: 0, epoch: 0, number })
             });
         }
+        self.spread(&certificates);
+    }
+
+    /// Sometimes gives a charter from before the restore whose era is ahead, and which the owner has forgotten.
+    fn sign_fast_charter(&mut self) -> Option<EraCertificate> {
+        (!self.plan.directed && self.env.chance(0.3)).then(|| {
+            let era = Era(self.next_era().0 + self.env.below(4) as u32);
+            self.operator.charter(Charter { era, ..self.owner.eras.charter().clone() })
+        })
+    }
+
+    fn await_owner(&mut self, erased: Option<EraCertificate>) {
+        if self.owner.eras.is_closed() {
+            self.reopen();
+        } else if let Some(erased) = erased {
+            self.env.count("era: erased charter returned");
+            self.note_certificate(&erased);
+            self.restorer.stage = Stage::Reopening(None);
+        }
+        let certificates = Vec::from_iter(self.owner.eras.certificates().cloned());
+        let note = encode(&Fact::from(certificates[0].clone()));
+        if !self.owner.eras.is_closed()
+            && self.honest_members().all(|server| server.store.image.borrow().has_note(&note))
+        {
+            return self.end_restore();
+        }
+        self.spread(&certificates);
+    }
+
+    fn spread(&mut self, certificates: &[EraCertificate]) {
         for index in Vec::from_iter(self.servers.keys().copied()) {
             if self.plan.directed || self.env.chance(0.7) {
-                for certificate in certificates.clone() {
+                for certificate in certificates.iter().cloned() {
                     self.visit_as_operator(index, Request::Era(certificate));
                 }
             }

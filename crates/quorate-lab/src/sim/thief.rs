@@ -77,16 +77,15 @@ impl World {
     pub fn forge(&mut self, index: usize, ballot: Ballot) -> Held {
         let Thief { key, credential, void, is_locked_out, .. } =
             self.thief.as_ref().expect("it has come");
-        // A member may hear of a recovery's era before the charter.
-        let is_void = self.owner.eras.last_recovery().is_none()
-            && void.is_some_and(|void| void <= ballot.era);
-        let counts = ballot.era <= self.owner.eras.latest() && !is_void && !is_locked_out;
+        let is_void = void.is_some_and(|void| void <= ballot.era);
+        let may_sign = ballot.era <= self.owner.eras.latest() && !is_void && !is_locked_out;
+        let counts = may_sign && !self.owner.eras.is_erased(ballot);
         let (key, credential) = (key.clone(), credential.clone());
         let write = self.sign_alone(&key, index, ballot);
         self.env.trace(Host::Operator, format_args!("the thief signs {:?}", write.rank()));
         self.env.add("thief: signed what must not count", (!counts).into());
         self.oracle.note_foreign(index, &write, counts);
-        if counts {
+        if may_sign {
             self.oracle.leads.note_theft(ballot.era);
         }
         let (namespace, signer, clock) = (write.key().namespace, key.public(), 0);
@@ -105,6 +104,10 @@ impl World {
         let era = self.env.one_of([Era::FIRST, Era::FIRST, latest, latest, Era(u32::MAX)]);
         let counter = wall + self.env.one_of([0, 0, 3 * SECOND, 1 << 40]);
         let fresh = Ballot { writer: self.env.rng.random(), ..Ballot::at(era, counter) };
+        // One that names no recovery stands for a write of an erased era with the same number.
+        let recovery = self.owner.eras.charter().last_reopened();
+        let knows = recovery > Era(0) && self.env.chance(0.5);
+        let fresh = if knows { fresh.after(recovery) } else { fresh };
         let last = self.nemesis.hoard.borrow().ballot_of(&self.keys[index].id);
         let tie = last.filter(|last| last.record_version().is_none() && self.env.chance(0.2));
         self.forge(index, tie.unwrap_or(fresh))

@@ -57,8 +57,18 @@ pub trait Host {
         false
     }
 
+    /// See [`Eras::is_erased`](quorate_protocol::rules::eras::Eras::is_erased).
+    fn is_erased(&self, _: &Namespace, _: Ballot) -> bool {
+        false
+    }
+
     /// Whether a rotation before 0.4.0 has voided the namespace's records at `ballot`.
     fn is_left_behind(&self, _: &Namespace, _: Ballot) -> bool {
+        false
+    }
+
+    /// Whether its whole group is being restored, which may have undone any rotation.
+    fn is_marked(&self) -> bool {
         false
     }
 

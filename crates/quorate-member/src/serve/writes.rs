@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crate::acceptor::{Acceptance, CheckedBatch};
 use crate::log::staging::Charge;
+use crate::pass::Host;
 use crate::session::budget::{Account, Budget, Level};
 use crate::{Outcome, Replica, SessionId};
 use quorate_protocol::certificate::{VoteRoot, VoteTree};
@@ -92,7 +93,7 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         let account = Account { session, namespace: writer.namespace };
         self.admit_with_ceiling(session, writer)?;
-        self.check_informed(&writer.namespace)?;
+        self.check_informed()?;
         self.check_write_budget(account)?;
         let essential = batch.essential;
         let batch =
@@ -161,8 +162,8 @@ impl<S: Storage> Replica<S> {
         for same in writes.chunk_by(|a, b| a.header().ballot.era == b.header().ballot.era) {
             self.check_signer(&batch.writer(), same[0].header().ballot)?;
         }
-        if self.may_lack_charter(&namespace) {
-            return Err(Refusal::CatchingUp.into());
+        if writes.iter().any(|write| self.is_erased(&namespace, write.header().ballot)) {
+            return Err(Refusal::Inapplicable.into());
         }
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());

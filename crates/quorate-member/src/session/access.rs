@@ -69,9 +69,15 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Whether it serves `holder` the namespace's keys.
+    pub(crate) fn check_client(&self, holder: &Holder) -> Result<(), Refusal> {
+        self.check_open(&holder.namespace)?;
+        self.check_member(holder)
+    }
+
     /// Once a rotation has begun, it serves only those who have the data key. The others keep their
     /// sessions, in which they are told of a share.
-    pub(crate) fn check_client(&self, holder: &Holder) -> Result<(), Refusal> {
+    pub(crate) fn check_member(&self, holder: &Holder) -> Result<(), Refusal> {
         let is_shut_out =
             (self.rotated(&holder.namespace)).is_some_and(|it| it.share(&holder.key).is_none());
         if is_shut_out { Err(Refusal::Inapplicable) } else { Ok(()) }

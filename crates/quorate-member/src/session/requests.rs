@@ -12,7 +12,6 @@ use quorate_protocol::crypto::{PublicKey, Verified};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Ceiling;
-use quorate_protocol::formats::era::{EraCertificate, Recovery};
 use quorate_protocol::formats::messages::Ask;
 use quorate_protocol::map::Epoch;
 use quorate_protocol::storage::Storage;
@@ -21,6 +20,12 @@ use quorate_protocol::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
 fn is_costly(request: &Request) -> bool {
     use Request::{Audit, Facts, List, Revoked, Survey};
     matches!(request, Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Survey { .. })
+}
+
+/// Whether it concerns no key, and so is answered in a closed namespace too.
+fn is_about_state(request: &Request) -> bool {
+    use Request::{Clock, Revoked, Status, Survey};
+    matches!(request, Clock { .. } | Revoked { .. } | Status { .. } | Survey { .. })
 }
 
 /// Whether it takes or gives up a promise. Only writers may, and such requests keep their order.
@@ -147,7 +152,9 @@ impl<S: Storage> Replica<S> {
         request: Request,
     ) -> Outcome {
         let (namespace, writes) = (holder.namespace, role == Role::Writer);
-        if request.id().is_some() || matches!(request, Request::Ask(..)) {
+        if is_about_state(&request) {
+            self.check_member(&holder)?;
+        } else if request.id().is_some() || matches!(request, Request::Ask(..)) {
             self.check_client(&holder)?;
         }
         let unheld = match (is_about_promises(&request), writes) {
@@ -272,15 +279,6 @@ impl<S: Storage> Replica<S> {
         }
         match (request, peer) {
             (Request::Learn(fact), _) => self.offered(session, fact),
-            (Request::Era(EraCertificate::Recovery(signed)), None) => {
-                let Recovery { namespace, era, .. } = signed.body;
-                self.offered(session, Fact::Recovery(signed))?;
-                // The operator offers the latest charter of any group first.
-                if era == self.verifier.latest_era(&namespace) {
-                    self.trust_charter(&namespace);
-                }
-                Ok(())
-            }
             (Request::Era(certificate), _) => self.offered(session, certificate.into()),
             (Request::Ceiling(ceiling), Some(peer)) => self.copy_ceiling(peer, *ceiling),
             (Request::Survey { request, known }, None) => self.survey(session, request, &known),

@@ -6,7 +6,7 @@ use crate::acceptor::Acceptance;
 use crate::pass::{self, Host, Part};
 use crate::serve::space::Source;
 use crate::state::Name;
-use crate::{Output, Replica};
+use crate::{Origin, Output, Replica};
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::ballot::{Ballot, Era};
@@ -68,14 +68,23 @@ impl<S: Storage> Host for Replica<S> {
     }
 
     fn has_ended(&self, writer: &Holder) -> bool {
+        // A recovery from before 0.5.0 may have come without the charter.
+        let eras = self.verifier.eras(&writer.namespace);
         self.is_revoked(writer)
-            || self.may_lack_charter(&writer.namespace)
+            || !self.is_informed() && eras.is_some_and(|it| it.is_in_recovery())
             || self.verifier.writer(writer).is_some_and(|it| it.grant.body.has_ended(self.now.wall))
     }
 
+    fn is_erased(&self, namespace: &Namespace, ballot: Ballot) -> bool {
+        self.verifier.eras(namespace).is_some_and(|eras| eras.is_erased(ballot))
+    }
+
     fn is_left_behind(&self, namespace: &Namespace, ballot: Ballot) -> bool {
-        !self.is_marked()
-            && self.verifier.eras(namespace).is_some_and(|eras| eras.is_left_behind(ballot))
+        self.verifier.eras(namespace).is_some_and(|eras| eras.is_left_behind(ballot))
+    }
+
+    fn is_marked(&self) -> bool {
+        self.sets.origin == Origin::Restored
     }
 
     fn is_voting(&self, peer: NodeId) -> bool {

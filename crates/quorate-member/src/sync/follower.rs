@@ -128,12 +128,7 @@ impl<S: Storage> Replica<S> {
                 (self.hear_fact(follower, Fact::Writer(credential)), Offence::ForgedCredential)
             }
             Reply::Era(certificate) => {
-                let before = self.facts.latest();
-                let is_genuine = self.hear_fact(follower, certificate.into());
-                if self.facts.latest() != before && !self.peers.recovered.is_empty() {
-                    follower.list_again();
-                }
-                (is_genuine, Offence::ForgedRotation)
+                (self.hear_fact(follower, certificate.into()), Offence::ForgedRotation)
             }
             Reply::Evicted(order) => {
                 (self.hear_fact(follower, Fact::Order(order)), Offence::ForgedEviction)
@@ -244,7 +239,7 @@ impl<S: Storage> Replica<S> {
         }
         follower.since = listing.covers;
         if listing.condition == Condition::Voting {
-            follower.listed_voter = Some(listing.began);
+            follower.has_listed_voter = true;
         }
         // A merge that had no room for a fact must go back for it.
         follower.listed = follower.skipped.is_none().then_some(listing);
@@ -253,9 +248,6 @@ impl<S: Storage> Replica<S> {
         follower.abandon(now + if is_awaited { RETRY.min(period) } else { period });
         if self.state.is_voting() && follower.listed.is_some() && follower.since == Some(latest) {
             follower.quiet_until = now + QUIET_PERIODS * period;
-        }
-        if self.peers.recovered.values().any(|heard| listing.began < *heard) {
-            follower.abandon(0);
         }
         Some(())
     }

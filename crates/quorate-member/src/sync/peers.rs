@@ -13,7 +13,6 @@ use quorate_protocol::fact::Topic;
 use quorate_protocol::incarnation::{Condition, Standing};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::offence::Offence;
-use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Cursor, RequestId};
@@ -71,8 +70,8 @@ pub(super) struct Follower {
     pub(super) since: Option<Cursor>,
     /// Until when it relies on the peer to say that there are more.
     pub(super) quiet_until: Micros,
-    /// When the last whole listing of the peer's facts began, of those in which the peer voted.
-    pub(super) listed_voter: Option<u64>,
+    /// Whether it has ever listed all of the peer's facts while the peer voted.
+    pub(super) has_listed_voter: bool,
     /// Set if there was no room for one of those facts: how often the replica had retried by then.
     pub(super) skipped: Option<u64>,
     pub(super) lies: u64,
@@ -103,7 +102,7 @@ impl Follower {
             resumes_at: None,
             since: None,
             quiet_until: 0,
-            listed_voter: None,
+            has_listed_voter: false,
             skipped: None,
             lies: 0,
             last_offence: None,
@@ -114,13 +113,6 @@ impl Follower {
     pub(super) fn abandon(&mut self, wake: Micros) {
         (self.listing, self.asked, self.wake) = (None, None, wake.max(self.not_before));
         self.quiet_until = 0;
-    }
-
-    /// Begins a listing at once, unless it is busy.
-    pub(super) fn list_again(&mut self) {
-        if self.asked.is_none() && self.listing.is_none() {
-            self.abandon(0);
-        }
     }
 
     pub(super) fn disconnect(&mut self) {
@@ -160,8 +152,6 @@ pub(crate) struct Peers {
     pub(super) started: Micros,
     /// Whether it has heard of the [revocations](super::revocations) from before it started.
     pub(super) is_informed: bool,
-    /// When it heard of each namespace's last recovery, until it is sure to have the charter from before that.
-    pub(super) recovered: BTreeMap<Namespace, u64>,
     /// Its own incarnations below this number that its disk does not know were erased by a restore. Each new one
     /// is above it.
     pub(crate) erased_below: u32,
@@ -185,7 +175,6 @@ impl Peers {
             clock: 0,
             started: now,
             is_informed: false,
-            recovered: BTreeMap::new(),
             erased_below: 0,
             merge: Merge::default(),
             leapt_to: None,

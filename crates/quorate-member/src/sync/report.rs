@@ -156,10 +156,17 @@ impl<S: Storage> Replica<S> {
             is_shown
                 .then(|| (*is_merging, Stuck { namespace, age, cause: cause.clone(), keys: *keys }))
         };
+        let closed = |&namespace: &Namespace| {
+            let eras = self.verifier.eras(&namespace).filter(|it| it.is_closed())?;
+            let age = self.now.wall.saturating_sub(Micros::from(eras.latest().0) * SECOND);
+            (caller.is_none_or(|own| own == namespace))
+                .then_some((false, Stuck { namespace, age, cause: Cause::Closed, keys: 0 }))
+        };
         let mut stuck = Vec::from_iter(self.peers.report.holdups.iter().filter_map(shown));
         // Other holdups follow from a merge that waits, so its cause comes first.
         stuck.sort_by_key(|(is_merging, it)| (it.namespace, !is_merging));
         stuck.dedup_by_key(|(_, it)| it.namespace);
+        stuck.extend(self.sets.namespaces.iter().filter_map(closed));
         stuck.sort_by_key(|(is_merging, it)| Reverse((*is_merging, it.age)));
         stuck.into_iter().take(MAX_STUCK).map(|(_, it)| it).collect()
     }

@@ -4,6 +4,7 @@
 //! ones. The copies' map may be outdated too. Only the operator's restore puts both right.
 
 use super::peers::{Follower, Listing};
+use crate::pass::Host;
 use crate::state::Name;
 use crate::{Origin, Outcome, Output, Replica, SessionId};
 use quorate_protocol::credential::Holder;
@@ -62,11 +63,6 @@ impl<S: Storage> Replica<S> {
             }
             _ => {}
         }
-    }
-
-    /// Whether its whole group is being restored, which may have undone any rotation.
-    pub(super) fn is_marked(&self) -> bool {
-        self.sets.origin == Origin::Restored
     }
 
     /// Whether a signature that a rotation before 0.4.0 has voided will count again in the restore's era.

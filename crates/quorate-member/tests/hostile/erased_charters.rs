@@ -12,14 +12,13 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
 use crate::eras::{self, revoke_for_good, rotation};
-use crate::group::{Group, NEVER, id, key};
+use crate::group::{Group, LONG_AGO, NEVER, id, key};
 use crate::passes::{held, put, write};
-use crate::restores::{order, recovery};
+use crate::restores::{
+    REOPENED, RESTORED, ballot, close, old_recovery, order, recovery, reopening,
+};
 use crate::wired::Wired;
 use crate::writes::{Writer, item};
-
-/// The restore's era.
-const RESTORED: u32 = 5;
 
 fn thief(group: &Group) -> Writer {
     group.writer(1).sibling(key(50))
@@ -28,44 +27,75 @@ fn thief(group: &Group) -> Writer {
 /// Whether all of `members` take a write of the first key.
 fn store(
     group: &mut Group,
-    writer: &Writer,
+    (writer, era): (&Writer, u32),
     mut members: Range<usize>,
     value: &'static str,
 ) -> bool {
-    let item = item(id(1), Ballot::at(Era(RESTORED), group.now), value);
+    let item = item(id(1), ballot(group, era), value);
     members.all(|member| write(group, writer, member, item.clone()))
 }
 
-/// Writers with these seeds leave writes unfinished, and then an erased charter returns. Gives what an update finds.
-fn update_after(writes: &[(u8, Range<usize>, &'static str)]) -> Option<Vec<u8>> {
-    update_under(|group| rotation(group, 2, &[group.writer(1).key.public()]), writes)
+/// The seed of a writer, the members that take its unfinished write, and the value.
+type Unfinished = (u8, Range<usize>, &'static str);
+
+fn first(group: &Group) -> Charter {
+    Charter::first(group.writer(1).namespace)
 }
 
+fn rotated(group: &Group) -> Charter {
+    rotation(group, 2, &[group.writer(1).key.public()])
+}
+
+/// The owner reopens the namespace with the charter that is `kept`, writes are left unfinished, and then an `erased`
+/// charter returns. Gives what an update finds while member 3 is down. A write that `kept` voids is a liar's.
 fn update_under(
-    erased: impl FnOnce(&Group) -> Charter,
-    writes: &[(u8, Range<usize>, &'static str)],
+    [kept, erased]: [fn(&Group) -> Charter; 2],
+    writes: &[Unfinished],
 ) -> Option<Vec<u8>> {
-    let (group, kept) = after_return(erased, writes);
-    update(group, &kept, SECOND)
+    let mut group = Group::new();
+    let (writer, kept) = (group.writer(1), kept(&group));
+    let last = Charter { era: Era(2), ..kept.clone() };
+    [recovery(&group, 1, RESTORED), reopening(&group, last, RESTORED)]
+        .iter()
+        .for_each(|it| order(&mut group, it));
+    group.run(SECOND);
+    group.set_script(|_, _, _| NEVER);
+    let mut silence = 6 * SECOND;
+    for (seed, members, value) in writes {
+        let signer = writer.sibling(key(*seed));
+        let is_allowed = kept.allows(&signer.key.public(), Era(REOPENED));
+        assert_eq!(store(&mut group, (&signer, REOPENED), members.clone(), value), is_allowed);
+        if !is_allowed {
+            let write = signer.sign(item(id(1), ballot(&group, REOPENED), *value));
+            group.disks[members.start].plant(write);
+            group.restart(members.start);
+            silence = SECOND;
+        }
+    }
+    bring_back(&mut group, erased);
+    update(group, &writer, silence)
 }
 
-fn after_return(
-    erased: impl FnOnce(&Group) -> Charter,
-    writes: &[(u8, Range<usize>, &'static str)],
-) -> (Group, Writer) {
+fn bring_back(group: &mut Group, erased: fn(&Group) -> Charter) {
+    // Its era is the last before the restore, whatever it has voided.
+    let erased = Charter { era: Era(2), ..erased(group) };
+    let erased = Request::Era(eras::sign(group, erased));
+    eras::tell(group, 0..4, &erased);
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(30 * SECOND);
+}
+
+/// The same after a restore by release 0.4.1, in which the erased charter voids the thief after the fact.
+fn update_after_an_old_restore(members: Range<usize>, value: &'static str) -> Option<Vec<u8>> {
     let mut group = Group::new();
-    let (kept, restore) = (group.writer(1), recovery(&group, 0, RESTORED));
+    let (kept, thief, restore) =
+        (group.writer(1), thief(&group), old_recovery(&group, 0, RESTORED));
     order(&mut group, &restore);
     group.run(SECOND);
     group.set_script(|_, _, _| NEVER);
-    for (seed, members, value) in writes {
-        assert!(store(&mut group, &kept.sibling(key(*seed)), members.clone(), value));
-    }
-    let erased = Request::Era(eras::sign(&group, erased(&group)));
-    eras::tell(&mut group, 0..4, &erased);
-    group.set_script(|_, _, _| MILLISECOND);
-    group.run(30 * SECOND);
-    (group, kept)
+    assert!(store(&mut group, (&thief, RESTORED), members, value));
+    bring_back(&mut group, rotated);
+    update(group, &kept, SECOND)
 }
 
 /// What an update of the first key finds, while member 3 is silent for so long.
@@ -80,79 +110,111 @@ fn update(group: Group, writer: &Writer, silence: Micros) -> Option<Vec<u8>> {
 
 #[test]
 fn a_write_that_two_members_took_before_its_signers_charter_returned_is_finished() {
-    assert_eq!(update_after(&[(50, 0..2, "taken")]), Some("taken".into()));
+    assert_eq!(update_under([first, rotated], &[(50, 0..2, "taken")]), Some("taken".into()));
+    assert_eq!(update_after_an_old_restore(0..2, "taken"), Some("taken".into()));
 }
 
 #[test]
 fn rival_writes_of_one_signer_from_before_its_charter_returned_block_no_key() {
-    assert_eq!(update_after(&[(50, 0..1, "taken"), (50, 1..2, "taken")]), Some("taken".into()));
+    assert_eq!(
+        update_under([first, rotated], &[(50, 0..1, "taken"), (50, 1..2, "taken")]),
+        Some("taken".into())
+    );
 }
 
 /// A liar could show it.
 #[test]
 fn a_void_signers_write_that_one_member_holds_is_not_finished() {
-    assert_eq!(update_after(&[(50, 0..1, "stolen")]), None);
+    assert_eq!(update_under([rotated, rotated], &[(50, 0..1, "stolen")]), None);
+    assert_eq!(update_after_an_old_restore(0..1, "stolen"), None);
 }
 
 #[test]
 fn rival_writes_of_two_signers_from_before_a_charter_returned_block_no_key() {
-    assert_eq!(update_after(&[(50, 0..1, "one"), (51, 1..2, "other")]), Some("other".into()));
+    assert_eq!(
+        update_under([first, rotated], &[(50, 0..1, "one"), (51, 1..2, "other")]),
+        Some("other".into())
+    );
+}
+
+fn revoked_once(group: &Group) -> Charter {
+    first(group).revoke(Era(2), &[key(50).public()]).unwrap()
 }
 
 fn revoked_in_turn(group: &Group) -> Charter {
-    let first = Charter::first(group.writer(1).namespace).revoke(Era(2), &[key(50).public()]);
-    first.unwrap().revoke(Era(3), &[key(51).public()]).unwrap()
+    revoked_once(group).revoke(Era(3), &[key(51).public()]).unwrap()
 }
 
-/// The restore may have kept the first revocation, and that signer's holder may lie.
+/// The restore has kept the first revocation, and that signer's holder lies.
 #[test]
 fn of_two_void_signers_only_the_one_that_was_revoked_later_is_believed() {
     let mut writes = [(50, 0..1, "earlier"), (51, 1..2, "later")];
-    assert_eq!(update_under(revoked_in_turn, &writes), Some("later".into()));
+    assert_eq!(update_under([revoked_once, revoked_in_turn], &writes), Some("later".into()));
     writes.reverse();
-    assert_eq!(update_under(revoked_in_turn, &writes), Some("later".into()));
+    assert_eq!(update_under([revoked_once, revoked_in_turn], &writes), Some("later".into()));
 }
 
-/// The first rotation leaves out writer 50, and the second 51 and 52.
-fn rotated_twice(group: &Group) -> Charter {
+/// It leaves out writer 50.
+fn rotated_once(group: &Group) -> Charter {
     let kept = group.writer(1).key.public();
-    let first = rotation(group, 2, &[kept, key(51).public(), key(52).public()]).finish_rotation();
-    first.rotate(Era(3), [(kept, "".into())].into()).unwrap().finish_rotation()
+    rotation(group, 2, &[kept, key(51).public(), key(52).public()]).finish_rotation()
+}
+
+/// The second leaves out 51 and 52.
+fn rotated_twice(group: &Group) -> Charter {
+    let kept = [(group.writer(1).key.public(), "".into())];
+    rotated_once(group).rotate(Era(3), kept.into()).unwrap().finish_rotation()
 }
 
 #[test]
 fn a_signer_that_an_earlier_rotation_left_out_replaces_no_later_ones_write() {
     let writes = [(51, 1..2, "taken"), (50, 0..1, "stolen")];
-    assert_eq!(update_under(rotated_twice, &writes), Some("taken".into()));
+    assert_eq!(update_under([rotated_once, rotated_twice], &writes), Some("taken".into()));
 }
 
 #[test]
 fn rival_writes_of_two_signers_that_a_second_rotation_left_out_block_no_key() {
     let writes = [(51, 0..1, "one"), (52, 1..2, "other")];
-    assert_eq!(update_under(rotated_twice, &writes), Some("other".into()));
+    assert_eq!(update_under([first, rotated_twice], &writes), Some("other".into()));
 }
 
 #[test]
-#[should_panic(expected = "the key is stuck")]
-fn known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down() {
-    let (group, kept) = after_return(revoked_in_turn, &[(50, 0..1, "taken")]);
-    update(group, &kept, 6 * SECOND);
+fn a_write_from_before_a_charter_returned_blocks_no_key_while_a_member_is_down() {
+    // The other three have passed that write by.
+    assert_eq!(update_under([first, revoked_in_turn], &[(50, 0..1, "taken")]), None);
 }
 
-/// The charter no longer shows that they outlasted writer 50.
 #[test]
-#[should_panic(expected = "the key is stuck")]
-fn known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key() {
+fn rival_writes_of_two_signers_that_a_charter_has_forgotten_block_no_key() {
     let thrice = |group: &Group| {
         let kept = [(group.writer(1).key.public(), "".into())];
         rotated_twice(group).rotate(Era(4), kept.into()).unwrap().finish_rotation()
     };
-    update_under(thrice, &[(51, 0..1, "one"), (52, 1..2, "other")]);
+    let found = update_under([first, thrice], &[(51, 0..1, "one"), (52, 1..2, "other")]);
+    assert_eq!(found, Some("other".into()));
+}
+
+#[test]
+fn writes_from_after_two_recoveries_block_no_key_when_a_charter_returns() {
+    let mut group = Group::new();
+    let (writer, mut last) = (group.writer(1), first(&group));
+    group.run(SECOND);
+    group.set_script(|_, _, _| NEVER);
+    for (member, era, value) in [(0, RESTORED, "one"), (1, REOPENED + 1, "other")] {
+        let both = [recovery(&group, 1, era), reopening(&group, last.clone(), era)];
+        both.iter().for_each(|it| order(&mut group, it));
+        last = last.reopen([(Era(era), Era(era + 1))]);
+        let at = Ballot::at(Era(era + 1), group.now).after(Era(era));
+        let signer = writer.sibling(key(50 + member as u8));
+        assert!(write(&mut group, &signer, member, item(id(1), at, value)));
+    }
+    bring_back(&mut group, rotated);
+    assert_eq!(update(group, &writer, 6 * SECOND), Some("other".into()));
 }
 
 /// Member 3 misses a whole revocation, and the thief then shows it a recovery. With a liar it would make two holders.
 #[test]
-fn a_member_that_hears_of_a_recovery_from_a_client_first_asks_its_peers_for_charters() {
+fn a_member_that_hears_of_a_recovery_from_a_client_takes_no_write_without_its_charter() {
     let mut group = Group::new();
     let (kept, thief, restore) = (group.writer(1), thief(&group), recovery(&group, 1, RESTORED));
     group.run(SECOND);
@@ -162,36 +224,29 @@ fn a_member_that_hears_of_a_recovery_from_a_client_first_asks_its_peers_for_char
     let caller = thief.connect(&mut group, 3);
     group.send(caller, restore);
     group.run(SECOND);
-    assert!(!store(&mut group, &thief, 3..4, "stolen"));
+    assert!(!store(&mut group, (&thief, RESTORED), 3..4, "stolen"));
 
     group.set_script(|_, _, _| MILLISECOND);
+    let charter = reopening(&group, revoked_once(&group), RESTORED);
+    eras::tell(&mut group, 0..3, &charter);
     group.run(30 * SECOND);
-    assert!(store(&mut group, &kept, 0..4, "saved"));
+    assert!(store(&mut group, (&kept, REOPENED), 0..4, "saved"));
 }
 
-/// Member 3 hears only member 0, which might be a liar that has a thief's write.
+/// Member 3 hears only member 0, which takes a write in the recovery's era as a liar would.
 #[test]
-fn a_member_that_hears_of_a_recovery_from_one_peer_takes_no_batch_from_it() {
+fn a_member_that_hears_of_a_recovery_takes_no_batch_of_its_era_from_a_peer() {
     let mut group = Group::new();
-    let (writer, restore) = (group.writer(1), recovery(&group, 1, RESTORED));
+    let writer = group.writer(1);
     (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
     group.run(SECOND);
-    group.set_script(|from, to, _| if from != 0 && to == 3 { NEVER } else { MILLISECOND });
-    eras::tell(&mut group, 0..3, &restore);
-    group.run(SECOND);
     group.set_script(|from, to, _| if from == 0 && to == 3 { MILLISECOND } else { NEVER });
-    assert!(store(&mut group, &writer, 0..1, "stolen"));
+    let (old, new) = (old_recovery(&group, 2, RESTORED), recovery(&group, 1, RESTORED));
+    eras::tell(&mut group, 3..4, &new);
+    eras::tell(&mut group, 0..1, &old);
+    assert!(store(&mut group, (&writer, RESTORED), 0..1, "stolen"));
     group.run(2 * SECOND);
     assert_eq!(held(&group, 3, 1), None);
-}
-
-#[test]
-fn a_recovery_from_a_client_delays_writes_by_a_round_trip_to_the_peers() {
-    let mut group = Group::new();
-    let (writer, restore) = (group.writer(1), recovery(&group, 1, RESTORED));
-    group.run(SECOND);
-    eras::tell(&mut group, 0..1, &restore);
-    assert!(store(&mut group, &writer, 0..1, "taken"));
 }
 
 /// The rotation was made before 0.4.0, and arrives before the members have merged.
@@ -219,8 +274,8 @@ fn beside_a_voided_record() -> (Group, Writer) {
     let (kept, thief, restore) = (group.writer(1), thief(&group), recovery(&group, 1, RESTORED));
     (0..4).for_each(|member| assert!(write(&mut group, &thief, member, put(0, 1))));
     let rotated = eras::rotation(&group, 2, &[kept.key.public()]).finish_rotation();
-    let rotated = eras::sign(&group, Charter { records_from: Era(2), ..rotated });
-    [Request::Era(rotated), restore].iter().for_each(|it| order(&mut group, it));
+    let rotated = Charter { records_from: Era(2), ..rotated };
+    [restore, reopening(&group, rotated, RESTORED)].iter().for_each(|it| order(&mut group, it));
     let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
     group.disks[0].plant(thief.sign(item(id(1), ballot, "stolen")));
     group.restart(0);
@@ -243,6 +298,34 @@ fn a_recovery_lets_no_merge_copy_a_record_that_an_old_rotation_has_voided() {
         assert_eq!(held(&group, 2, 1), None);
     }
     assert_eq!(held(&group, 2, 0), Some(1), "it has copied the other key");
+}
+
+/// The copies are from long after a rotation that was made before 0.4.0. Member 0 lies, and member 2 has no copy.
+#[test]
+fn no_merge_in_a_restored_group_copies_a_record_that_was_void_on_the_copies() {
+    for merges_before_the_command in [true, false] {
+        let mut group = Group::new();
+        let (kept, thief) = (group.writer(1), thief(&group));
+        (0..4).for_each(|member| assert!(write(&mut group, &thief, member, put(0, 1))));
+        let rotated = Charter { records_from: Era(2), ..rotated(&group).finish_rotation() };
+        let charter = Request::Era(eras::sign(&group, rotated.clone()));
+        order(&mut group, &charter);
+        group.run(LONG_AGO);
+        let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
+        group.disks[0].plant(thief.sign(item(id(1), ballot, "stolen")));
+        group.disks[2] = Default::default();
+        group.restore(group.disks.clone(), Origin::Restored);
+        group.run(if merges_before_the_command { 5 * SECOND } else { 0 });
+        close(&mut group, RESTORED);
+        group.set_script(|_, _, _| MILLISECOND);
+        for _ in 0..100 {
+            group.run(SECOND / 10);
+            assert_eq!(held(&group, 2, 1), None);
+        }
+        let charter = reopening(&group, rotated, RESTORED);
+        eras::tell(&mut group, 0..4, &charter);
+        assert_eq!(update(group, &kept, SECOND), None);
+    }
 }
 
 /// Member 0 has an unfinished record from before a rotation, which voided those below `records_from`.

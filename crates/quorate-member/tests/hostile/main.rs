@@ -8,6 +8,7 @@ mod catch_up;
 mod chatter;
 mod clients;
 mod clocks;
+mod closures;
 mod cold;
 mod commits;
 mod credentials;

@@ -8,7 +8,7 @@ use quorate_protocol::wire::Request;
 
 use crate::group::{Group, id};
 use crate::passes::write;
-use crate::restores::{order, recovery};
+use crate::restores::{order, recovery, reopen};
 use crate::wired::Wired;
 use crate::writes::item;
 
@@ -48,6 +48,7 @@ fn assert_no_later_write_is_replaced(origin: Origin, unheard: Option<usize>) {
     if origin == Origin::Restored {
         let release = Request::Release { request: 1, epoch: group.map.epoch(), number: 0 };
         [recovery(&group, 0, 3), release].iter().for_each(|it| order(&mut group, it));
+        reopen(&mut group, 3);
     }
     let mut other = Wired::join(group, &writer, 0);
     other.perform(1, append(" saved"));

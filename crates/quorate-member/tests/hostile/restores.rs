@@ -9,7 +9,7 @@ use quorate_protocol::crypto::{Signed, encode};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::{Bounds, Horizon};
-use quorate_protocol::formats::era::{EraCertificate, Recovery, Remedy};
+use quorate_protocol::formats::era::{Charter, EraCertificate, Recovery, Remedy};
 use quorate_protocol::formats::head_start::HeadStart;
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass;
@@ -30,9 +30,22 @@ use crate::writes::{self, Item};
 
 const LIAR: usize = 3;
 
+/// The eras of the restore, and of the charter that reopens the namespace after it.
+pub const RESTORED: u32 = 3;
+pub const REOPENED: u32 = 4;
+
+/// The ballot that a writer which is in `era` would take now.
+pub fn ballot(group: &Group, era: u32) -> Ballot {
+    let ballot = Ballot::at(Era(era), group.now);
+    if era == REOPENED { ballot.after(Era(RESTORED)) } else { ballot }
+}
+
 fn save(group: &mut Group, members: Range<usize>, era: u32, value: &'static str) -> Item {
-    let (writer, item) =
-        (group.writer(1), writes::item(id(1), Ballot::at(Era(era), group.now), value));
+    save_at(group, members, ballot(group, era), value)
+}
+
+pub fn save_at(group: &mut Group, members: Range<usize>, at: Ballot, value: &'static str) -> Item {
+    let (writer, item) = (group.writer(1), writes::item(id(1), at, value));
     members.for_each(|member| assert!(write(group, &writer, member, item.clone())));
     item
 }
@@ -61,21 +74,27 @@ impl Erased {
 
     /// The liar shows both while member 2 is slow, in the latest `era`. Returns what an update finds.
     fn show(self, mut group: Group, era: u32) -> Option<Vec<u8>> {
-        let writer = group.writer(1);
         group.set_script(|_, _, _| NEVER);
-        group.disks[LIAR].plant(writer.sign(self.write));
         eras::tell(&mut group, 0..4, &self.charter);
-        writer.call_in(&mut group, LIAR, era);
-        group.run(10 * MILLISECOND);
-        group.restart(LIAR);
-
-        let mut wired = Wired::join(group, &writer, 0);
-        wired.up.speeds[2] = 0;
-        wired.submit(1, Operation::update(|_| Some("updated".into())));
-        wired.run(3 * SECOND);
-        wired.up.speeds[2] = usize::MAX;
-        wired.finish(1).unwrap().found
+        update_beside(group, self.write, era)
     }
+}
+
+/// What an update finds in `era`, while the liar shows this write and member 2 is slow.
+pub fn update_beside(mut group: Group, shown: Item, era: u32) -> Option<Vec<u8>> {
+    let writer = group.writer(1);
+    group.set_script(|_, _, _| NEVER);
+    group.disks[LIAR].plant(writer.sign(shown));
+    writer.call_in(&mut group, LIAR, era);
+    group.run(10 * MILLISECOND);
+    group.restart(LIAR);
+
+    let mut wired = Wired::join(group, &writer, 0);
+    wired.up.speeds[2] = 0;
+    wired.submit(1, Operation::update(|_| Some("updated".into())));
+    wired.run(3 * SECOND);
+    wired.up.speeds[2] = usize::MAX;
+    wired.finish(1).unwrap().found
 }
 
 pub fn order(group: &mut Group, request: &Request) {
@@ -96,18 +115,29 @@ pub fn end_wait(group: &mut Group, member: usize, remedy: incarnation::Remedy) {
 
 /// Offers the restore of the group `restored`.
 pub fn recovery(group: &Group, restored: GroupId, era: u32) -> Request {
+    sign_recovery(group, restored, era, true)
+}
+
+/// The same as release 0.4.1 signed it.
+pub fn old_recovery(group: &Group, restored: GroupId, era: u32) -> Request {
+    sign_recovery(group, restored, era, false)
+}
+
+fn sign_recovery(group: &Group, restored: GroupId, era: u32, closes: bool) -> Request {
     let (namespace, remedy) = (group.writer(1).namespace, Remedy::Restore { floor: Ballot::ZERO });
-    let body = Recovery { namespace, era: Era(era), group: restored, remedy };
+    let body = Recovery { namespace, era: Era(era), group: restored, remedy, closes };
     let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
     Request::Era(EraCertificate::Recovery(signed.into()))
 }
 
-/// Does what `cluster restore` does, while the members can't hear each other. So its era stays incomplete.
-fn release(group: &mut Group) {
-    release_in(group, 3);
+/// Offers the successor of `last` that reopens the namespace, in the era after that of the recovery.
+pub fn reopening(group: &Group, last: Charter, recovery: u32) -> Request {
+    let era = Era(recovery + 1);
+    Request::Era(eras::sign(group, Charter { era, ..last.reopen([(Era(recovery), era)]) }))
 }
 
-fn release_in(group: &mut Group, era: u32) {
+/// Does what `cluster restore` does, while the members can't hear each other. So its era stays incomplete.
+pub fn close(group: &mut Group, era: u32) {
     group.set_script(|_, _, _| NEVER);
     for request in [
         recovery(group, 0, era),
@@ -115,6 +145,17 @@ fn release_in(group: &mut Group, era: u32) {
     ] {
         order(group, &request);
     }
+}
+
+/// Reopens the namespace, as an owner that knows of no charter.
+pub fn reopen(group: &mut Group, recovery: u32) {
+    let charter = reopening(group, Charter::first(group.writer(1).namespace), recovery);
+    eras::tell(group, 0..4, &charter);
+}
+
+fn release(group: &mut Group) {
+    close(group, RESTORED);
+    reopen(group, RESTORED);
 }
 
 #[test]
@@ -143,6 +184,7 @@ fn marked_copies_serve_no_client_though_a_liar_replays_an_earlier_restore() {
     let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Restored);
     let (writer, earlier) = (group.writer(1), recovery(&group, 0, 2));
     eras::tell(&mut group, 0..4, &earlier);
+    reopen(&mut group, 2);
     group.run(LONG_AGO);
     let mut wired = Wired::connect(group, &writer, 0);
     wired.submit(1, Operation::Get);
@@ -150,7 +192,7 @@ fn marked_copies_serve_no_client_though_a_liar_replays_an_earlier_restore() {
 }
 
 fn serves(group: &mut Group, member: usize, era: u32) -> bool {
-    let (writer, ballot) = (group.writer(1), Ballot::at(Era(era), group.now));
+    let (writer, ballot) = (group.writer(1), ballot(group, era));
     write(group, &writer, member, writes::item(id(2), ballot, "probe"))
 }
 
@@ -260,10 +302,12 @@ fn erased_incarnations_stop_no_restored_group() {
     let erased = group.replicas[LIAR].status().standing.incarnations;
     group.restore(copies, Origin::Restored);
     group.run(LONG_AGO);
-    for request in [recovery(&group, 0, 3), Request::Release { request: 1, epoch: 1, number: 100 }]
+    for request in
+        [recovery(&group, 0, RESTORED), Request::Release { request: 1, epoch: 1, number: 100 }]
     {
         order(&mut group, &request);
     }
+    reopen(&mut group, RESTORED);
     group.run(SECOND);
     group.restart(0);
     group.restart(1);
@@ -274,7 +318,7 @@ fn erased_incarnations_stop_no_restored_group() {
             .for_each(|it| group.send(liar, Request::Learn(Fact::Incarnation(it.clone()))));
     }
     group.run(LONG_AGO);
-    assert!((0..LIAR).all(|member| serves(&mut group, member, 3)));
+    assert!((0..LIAR).all(|member| serves(&mut group, member, REOPENED)));
 }
 
 #[test]
@@ -302,7 +346,7 @@ fn released_peers_release_no_copy_that_lacks_the_restores_era() {
     });
     for member in 1..4 {
         let operator = group.call(member, key(OPERATOR).public(), None);
-        group.send(operator, recovery(&group, 0, 3));
+        group.send(operator, recovery(&group, 0, RESTORED));
         group.run(5 * MILLISECOND);
         group.send(operator, Request::Release { request: 1, epoch: group.map.epoch(), number: 0 });
     }
@@ -313,7 +357,9 @@ fn released_peers_release_no_copy_that_lacks_the_restores_era() {
     assert!(is_held(&group, 0));
     group.set_script(|_, _, _| MILLISECOND);
     group.run(LONG_AGO);
-    assert!(!serves(&mut group, 0, 1) && serves(&mut group, 0, 3));
+    assert!(!is_held(&group, 0) && !serves(&mut group, 0, 1));
+    reopen(&mut group, RESTORED);
+    assert!(serves(&mut group, 0, REOPENED));
 }
 
 #[test]
@@ -358,8 +404,8 @@ fn a_write_of_an_erased_era_replaces_none_that_a_member_has_missed() {
     }
     release(&mut group);
     group.run(3 * SECOND);
-    save(&mut group, 1..4, 3, "saved");
-    assert_eq!(erased.show(group, 3), Some("saved".into()));
+    save(&mut group, 1..4, REOPENED, "saved");
+    assert_eq!(erased.show(group, REOPENED), Some("saved".into()));
 }
 
 #[test]
@@ -370,7 +416,7 @@ fn no_erased_write_returns_on_a_key_that_has_only_been_read_since() {
         let writer = group.writer(1);
         let mut wired = Wired::join(group, &writer, 0);
         assert_eq!(wired.perform(1, Operation::Get), copied.map(Into::into));
-        assert_eq!(erased.show(wired.group, 3), copied.map(Into::into));
+        assert_eq!(erased.show(wired.group, REOPENED), copied.map(Into::into));
     }
 }
 
@@ -379,7 +425,7 @@ fn no_erased_write_returns_on_a_key_that_has_only_been_read_since() {
 fn known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies() {
     let (mut group, erased) = Erased::by_a_restore(Some("copied"), Origin::Restored);
     release(&mut group);
-    assert_ne!(erased.show(group, 3), Some("erased".into()), "the erased write is back");
+    assert_ne!(erased.show(group, REOPENED), Some("erased".into()), "the erased write is back");
 }
 
 /// These disks have two histories. In one the write was saved before any copy was made, and member 0 hides it.
@@ -428,7 +474,11 @@ fn known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_d
     let mut group = restore_copies_of_two_ages();
     group.set_script(|_, _, _| MILLISECOND);
     group.run(60 * SECOND);
-    assert_eq!(surveyed_bounds(&mut group).horizon.ballot.era, Era(3), "it waits for a writer");
+    assert_eq!(
+        surveyed_bounds(&mut group).horizon.ballot.era,
+        Era(REOPENED),
+        "it waits for a writer"
+    );
 }
 
 /// The liar shows a write only to the last member that merges, and then falls silent.
@@ -451,31 +501,6 @@ fn a_write_that_one_restored_member_has_copied_from_a_liar_blocks_no_key() {
     let mut wired = Wired::join(group, &writer, 0);
     wired.up.speeds[LIAR] = 0;
     assert!(wired.perform(1, Operation::Get).is_some());
-}
-
-/// The servers' clocks were an hour fast for the erased rotation, and are right for the restore.
-#[test]
-#[should_panic(expected = "the erased write is back")]
-fn known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore() {
-    let mut group = Group::new();
-    let writer = group.writer(1);
-    let era_at = |clock| Eras::new(writer.namespace).next(clock).unwrap().0;
-    save(&mut group, 0..4, 1, "copied");
-    group.run(LONG_AGO);
-    let copies = group.disks.iter().map(|disk| disk.copy()).collect();
-    let fast = era_at(group.now + 3600 * SECOND);
-    let charter = eras::sign(&group, eras::rotation(&group, fast, &[writer.key.public()]));
-    let charter = Request::Era(charter);
-    eras::tell(&mut group, 0..4, &charter);
-    let write = save(&mut group, 0..4, fast, "erased");
-    group.restore(copies, Origin::Restored);
-    group.run(5 * SECOND);
-    let restored = era_at(group.now);
-    release_in(&mut group, restored);
-    group.run(3 * SECOND);
-    save(&mut group, 1..4, restored, "saved");
-    let found = Erased { charter, write }.show(group, fast);
-    assert_ne!(found, Some("erased".into()), "the erased write is back");
 }
 
 /// Member 0 misses a write and a whole era. Then member 1 loses its disk, and member 2 lies with an old one.
@@ -551,7 +576,7 @@ fn listings_and_gets_that_write_nothing_return_once_the_era_is_complete() {
     group.restart(0);
     assert!(!lists(&mut group));
     group.set_script(|_, _, _| MILLISECOND);
-    eras::complete(&mut group, 0..4, 3);
+    eras::complete(&mut group, 0..4, REOPENED);
     group.run(SECOND);
     assert!(lists(&mut group));
     let mut wired = Wired::connect(group, &writer, 0);
@@ -578,10 +603,14 @@ fn a_restore_ends_soon_after_a_writer_connects_however_late_that_is() {
         release(&mut group);
         group.set_script(|_, _, _| MILLISECOND);
         group.run(waited * SECOND);
-        assert!(surveyed_bounds(&mut group).horizon.ballot.era < Era(3));
+        assert!(surveyed_bounds(&mut group).horizon.ballot.era < Era(RESTORED));
         let writer = group.writer(1);
         let mut wired = Wired::connect(group, &writer, 0);
         wired.run(5 * SECOND);
-        assert_eq!(surveyed_bounds(&mut wired.group).horizon.ballot.era, Era(3), "{waited} s");
+        assert_eq!(
+            surveyed_bounds(&mut wired.group).horizon.ballot.era,
+            Era(REOPENED),
+            "{waited} s"
+        );
     }
 }

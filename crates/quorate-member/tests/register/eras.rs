@@ -45,7 +45,7 @@ fn signed_by(key: &SecretKey, charter: Charter) -> EraCertificate {
 }
 
 fn recovery(key: &SecretKey, era: u32, group: u16, remedy: Remedy) -> EraCertificate {
-    let body = Recovery { namespace: NAMESPACE, era: Era(era), group, remedy };
+    let body = Recovery { namespace: NAMESPACE, era: Era(era), group, remedy, closes: false };
     EraCertificate::Recovery(Box::new(Signed::new(&cluster(), key, body)))
 }
 
@@ -97,6 +97,76 @@ fn a_recovery_that_missed_a_revocation_does_not_undo_it() {
         assert!(eras.may_sign(&KEPT, first(9)));
         assert_eq!([8, 9].map(|era| eras.believes_votes(first(era))), [false, true]);
         assert_eq!(Vec::from_iter(eras.certificates()), [&revoked, &restore]);
+    }
+}
+
+fn closure(era: u32, group: u16) -> EraCertificate {
+    let (namespace, remedy) = (NAMESPACE, Remedy::Salvage);
+    let body = Recovery { namespace, era: Era(era), group, remedy, closes: true };
+    EraCertificate::Recovery(Box::new(Signed::new(&cluster(), &operator(), body)))
+}
+
+/// A charter of this era that names some recoveries, each of which was reopened two eras later.
+fn naming(recoveries: &[u32], era: u32) -> EraCertificate {
+    let charter =
+        Charter::first(NAMESPACE).reopen(recoveries.iter().map(|it| (Era(*it), Era(it + 2))));
+    signed_by(&owner(), Charter { era: Era(era), ..charter })
+}
+
+#[test]
+fn erased_charters_and_recoveries_leave_the_same_eras_in_any_order() {
+    let all =
+        [naming(&[], 90), closure(10, 0), naming(&[10], 80), closure(20, 0), naming(&[20], 22)];
+    let expected = eras(all.clone());
+    assert_eq!(Vec::from_iter(expected.certificates()), [&all[4], &all[0], &all[3]]);
+    assert!(expected.is_closed() && expected.latest() == Era(90));
+    for mut order in 0..120 {
+        let mut left = all.to_vec();
+        let mut take = |count: usize| {
+            let at = order % count;
+            order /= count;
+            left.remove(at)
+        };
+        let mut eras = eras((1..=5).rev().map(&mut take));
+        assert!(eras.certificates().eq(expected.certificates()) && eras.is_closed());
+        eras.learn(naming(&[20], 91).verify(&cluster()).unwrap());
+        assert!(!eras.is_closed() && eras.certificates().count() == 2);
+    }
+}
+
+#[test]
+fn neither_signatures_nor_votes_count_for_a_ballot_that_has_missed_a_recovery() {
+    let eras = eras([closure(10, 0), closure(20, 1), naming(&[10, 20], 30)]);
+    let at = |era, recovery| first(era).after(Era(recovery));
+    assert_eq!(eras.ballot(0), at(30, 20));
+    for (ballot, counts) in [
+        (at(9, 0), true),
+        (at(11, 10), false),
+        (at(12, 10), true),
+        (at(15, 0), false),
+        (at(25, 10), false),
+        (at(25, 20), true),
+        (at(30, 0), false),
+    ] {
+        assert_eq!(eras.counts(&KEPT, ballot), counts, "{ballot:?}");
+        assert_eq!(eras.believes_votes(ballot), counts && ballot.era >= Era(20), "{ballot:?}");
+    }
+    let kept = at(30, 20).next_step().unwrap();
+    assert!(at(30, 20).is_prepared() && !kept.is_prepared() && kept.recovery() == Era(20));
+}
+
+#[test]
+fn a_recovery_is_overtaken_by_a_charter_that_has_reached_its_era_without_naming_it() {
+    let after = |charter| eras([closure(10, 0), charter]).is_overtaken();
+    assert_eq!([9, 10, 11].map(|era| after(naming(&[], era))), [false, true, true]);
+    assert!(!after(naming(&[10], 12)));
+}
+
+#[test]
+fn certificates_that_close_and_reopen_are_read_as_they_were_written() {
+    for certificate in [closure(10, 3), naming(&[], 5), naming(&[10, 20], 30)] {
+        let bytes = borsh::to_vec(&certificate).unwrap();
+        assert_eq!(borsh::from_slice::<EraCertificate>(&bytes).unwrap(), certificate);
     }
 }
 

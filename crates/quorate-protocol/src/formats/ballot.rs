@@ -63,11 +63,15 @@ pub struct Ballot {
     pub counter: Micros,
     /// Random for each client, which makes ballots unique.
     pub writer: u64,
-    /// How many writes have followed the prepared one, each under a kept promise.
+    /// How many writes have followed the prepared one, each under a kept promise. Stored ballots have no other
+    /// room, so the high bits name a [recovery](Ballot::recovery).
     pub step: u64,
 }
 
 impl Ballot {
+    /// How many low bits of a step count writes. A public version takes the highest three.
+    const STEP_BITS: u32 = 29;
+
     /// The ballot of "absent", which is below every write's.
     pub const ZERO: Self = Self { form: Form::Record, ..Self::first_of(Era(0)) };
 
@@ -83,6 +87,23 @@ impl Ballot {
     /// The lowest ballot of any writer at `counter`.
     pub const fn at(era: Era, counter: Micros) -> Self {
         Self { era, form: Form::Write, counter, writer: 0, step: 0 }
+    }
+
+    /// The same as a prepared ballot, of a writer that knows of the recovery which began this era.
+    #[must_use]
+    pub fn after(self, recovery: Era) -> Self {
+        Self { step: u64::from(recovery.0) << Self::STEP_BITS, ..self }
+    }
+
+    /// The era of the last recovery after which the owner had reopened the namespace, as far as the writer knew.
+    /// It is zero if there was none. The write's signature and every vote for it cover this.
+    pub fn recovery(self) -> Era {
+        Era((self.step >> Self::STEP_BITS) as u32)
+    }
+
+    /// Whether it had promises of its own, and did not follow a write under a kept promise.
+    pub fn is_prepared(self) -> bool {
+        self.step.trailing_zeros() >= Self::STEP_BITS
     }
 
     /// The very next ballot. None lies between the two, so this one's accepts serve as its promises.

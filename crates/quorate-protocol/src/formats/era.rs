@@ -1,9 +1,10 @@
 //! The statements that begin a namespace's eras.
 //!
 //! The owner signs a *charter* to revoke a credential or rotate the data key, and the operator a *recovery*
-//! to restore or salvage a group. Neither repeats what the other says, so neither can undo it.
+//! to restore or salvage a group. A recovery *closes* the namespace, until a charter that names it *reopens* it.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -26,6 +27,9 @@ pub const MAX_MEMBERS: usize = 4096;
 /// The most [retired](Charter::retired) data keys.
 pub const MAX_RETIRED: usize = 256;
 
+/// The most recoveries that a charter [names](Charter::reopened).
+pub const MAX_REOPENED: usize = 1024;
+
 /// The longest share, or encrypted data key.
 pub(crate) const MAX_SHARE: usize = 256;
 
@@ -44,8 +48,12 @@ impl Namespace {
     }
 }
 
-/// A charter's era and serial. One with a higher edition replaces it.
+/// A charter's era and serial.
 pub type Edition = (Era, u64);
+
+/// The last recovery that a charter names, and its edition. One with a higher precedence replaces it, so no charter
+/// that a recovery has erased comes back, whatever clocks numbered it.
+pub type Precedence = (Era, Edition);
 
 /// What a charter says of one credential.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,10 +80,12 @@ pub struct Keyring {
 /// The owner's statement of who may sign and read. Each says all that the earlier ones did.
 ///
 /// Copies of the owner's file agree on it by compare-and-swap before one of them signs it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Charter {
     /// The namespace.
     pub namespace: Namespace,
+    /// For the era of each recovery that closed the namespace, the era in which the owner reopened it.
+    pub reopened: BTreeMap<Era, Era>,
     /// The era of the last revocation or rotation.
     pub era: Era,
     /// Orders the charters of one era. It follows the owner's clock, so a restore can't make it repeat.
@@ -84,15 +94,53 @@ pub struct Charter {
     pub keyring: Keyring,
     /// The data keys before the keyring's, each encrypted under the current one. A restore can bring back
     /// writes that need them.
-    #[borsh(deserialize_with = "bounded::map::<MAX_RETIRED, _, _>")]
     pub retired: BTreeMap<Era, Bytes>,
     /// By each credential's key.
-    #[borsh(deserialize_with = "bounded::map::<{ MAX_LISTED + MAX_MEMBERS }, _, _>")]
     pub listed: BTreeMap<PublicKey, Listing>,
     /// From this era on, only members may sign. It is absent until the first rotation.
     pub members_only_from: Option<Era>,
     /// Stored records below this era are void, since a rotation before 0.4.0 left them behind.
     pub records_from: Era,
+}
+
+/// No charter has this era. In its place it says that [`Charter::reopened`] follows, so that a charter which names no
+/// recovery has the bytes that release 0.4.0 signed.
+const NAMES_RECOVERIES: Era = Era(0);
+
+impl BorshSerialize for Charter {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.namespace.serialize(writer)?;
+        if !self.reopened.is_empty() {
+            (NAMES_RECOVERIES, &self.reopened).serialize(writer)?;
+        }
+        (self.era, self.serial, self.keyring, &self.retired, &self.listed).serialize(writer)?;
+        (self.members_only_from, self.records_from).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Charter {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (namespace, mut era) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut reopened = BTreeMap::new();
+        if era == NAMES_RECOVERIES {
+            reopened = bounded::map::<MAX_REOPENED, _, _>(reader)?;
+            era = Era::deserialize_reader(reader)?;
+            if reopened.is_empty() {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "a charter has no era"));
+            }
+        }
+        Ok(Self {
+            namespace,
+            reopened,
+            era,
+            serial: BorshDeserialize::deserialize_reader(reader)?,
+            keyring: BorshDeserialize::deserialize_reader(reader)?,
+            retired: bounded::map::<MAX_RETIRED, _, _>(reader)?,
+            listed: bounded::map::<{ MAX_LISTED + MAX_MEMBERS }, _, _>(reader)?,
+            members_only_from: BorshDeserialize::deserialize_reader(reader)?,
+            records_from: BorshDeserialize::deserialize_reader(reader)?,
+        })
+    }
 }
 
 impl Statement for Charter {
@@ -121,6 +169,7 @@ impl Charter {
     pub fn first(namespace: Namespace) -> Self {
         Self {
             namespace,
+            reopened: BTreeMap::new(),
             era: Era::FIRST,
             serial: 0,
             keyring: Keyring { current: Era::FIRST, previous: Era::FIRST, is_rotating: false },
@@ -131,9 +180,31 @@ impl Charter {
         }
     }
 
-    /// Its place among the namespace's charters.
+    /// Its place among the charters that name the same recovery.
     pub fn edition(&self) -> Edition {
         (self.era, self.serial)
+    }
+
+    /// Its place among all of the namespace's charters.
+    pub fn precedence(&self) -> Precedence {
+        (self.last_reopened(), self.edition())
+    }
+
+    /// The era of the last recovery that it names, or zero.
+    pub fn last_reopened(&self) -> Era {
+        self.reopened.last_key_value().map_or(Era(0), |(recovery, _)| *recovery)
+    }
+
+    /// Names more recoveries, each with the era that reopened the namespace.
+    #[must_use]
+    pub fn reopen(mut self, recoveries: impl IntoIterator<Item = (Era, Era)>) -> Self {
+        for (recovery, era) in recoveries {
+            self.reopened.entry(recovery).or_insert(era);
+            if self.reopened.len() > MAX_REOPENED {
+                self.reopened.pop_first();
+            }
+        }
+        self
     }
 
     /// Whether it lists this key as revoked.
@@ -155,20 +226,6 @@ impl Charter {
     pub fn last_allowed(&self, signer: &PublicKey) -> Option<Era> {
         self.void_from(signer)
             .map_or(Some(self.era), |void| Some(self.era.min(Era(void.0.checked_sub(1)?))))
-    }
-
-    /// Whether it shows that it has voided `signer` no earlier than `other`.
-    pub fn has_outlasted(&self, signer: &PublicKey, other: &PublicKey) -> bool {
-        let Some((own, others)) = self.void_from(signer).zip(self.void_from(other)) else {
-            return false;
-        };
-        // A rotation forgets whom earlier ones left out, and they then seem void from its own era.
-        let rotations = self.retired.keys().chain([&self.keyring.previous, &self.keyring.current]);
-        let may_be_forgotten =
-            rotations.filter(|it| **it > Era::FIRST).skip(1).any(|it| *it == own)
-                || own <= self.records_from;
-        let is_left_out = matches!(self.listed.get(signer), Some(Listing::LeftOut(_)));
-        others <= own && (is_left_out || !may_be_forgotten)
     }
 
     fn void_from(&self, signer: &PublicKey) -> Option<Era> {
@@ -282,13 +339,14 @@ impl Charter {
         let most = MAX_LISTED + if self.keyring.is_rotating { MAX_MEMBERS } else { 0 };
         let fits = self.listed.len() <= most
             && self.retired.len() <= MAX_RETIRED
+            && self.reopened.len() <= MAX_REOPENED
             && shares.chain(self.retired.values()).all(|share| share.len() <= MAX_SHARE);
         fits.then_some(()).ok_or(CharterError::TooMany)
     }
 }
 
 /// What the operator did to a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Remedy {
     /// All of its disks were replaced by copies.
     Restore {
@@ -300,16 +358,46 @@ pub enum Remedy {
 }
 
 /// The operator's statement that a group may have lost writes from before this era.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Recovery {
     /// The namespace.
     pub namespace: Namespace,
-    /// The era that it begins, in every group.
+    /// The era that it begins, in every group. It is above that of every earlier recovery, even an erased one.
     pub era: Era,
     /// The group.
     pub group: GroupId,
     /// What was done.
     pub remedy: Remedy,
+    /// Whether it closes the namespace. That of a register does not, nor does one from before release 0.5.0.
+    pub closes: bool,
+}
+
+/// The remedy's stored number has a bit for each of these.
+const SALVAGE: u8 = 1;
+const CLOSES: u8 = 2;
+
+impl BorshSerialize for Recovery {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.namespace, self.era, self.group).serialize(writer)?;
+        let closes = if self.closes { CLOSES } else { 0 };
+        match self.remedy {
+            Remedy::Restore { floor } => (closes, floor).serialize(writer),
+            Remedy::Salvage => (closes | SALVAGE).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Recovery {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (namespace, era, group, bits): (_, _, _, u8) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let remedy = match bits & !CLOSES {
+            0 => Remedy::Restore { floor: Ballot::deserialize_reader(reader)? },
+            SALVAGE => Remedy::Salvage,
+            _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "the remedy is unknown")),
+        };
+        Ok(Self { namespace, era, group, remedy, closes: bits & CLOSES != 0 })
+    }
 }
 
 impl Recovery {
@@ -364,11 +452,20 @@ impl EraCertificate {
         }
     }
 
-    /// Orders charters. Signatures order the rivals of one edition, so that everyone keeps the same one.
-    pub(crate) fn precedence(&self) -> Option<(Edition, Option<[u8; 64]>)> {
+    /// The era that it begins or amends.
+    pub fn era(&self) -> Era {
         match self {
-            Self::Charter(it) => Some((it.1.body.edition(), Some(it.1.signature.0))),
-            Self::Decree(decree) => Some((decree.edition(), None)),
+            Self::Charter(signed) => signed.1.body.era,
+            Self::Recovery(signed) => signed.body.era,
+            Self::Decree(decree) => decree.edition().0,
+        }
+    }
+
+    /// Orders charters. Signatures order the rivals of one edition, so that everyone keeps the same one.
+    pub(crate) fn precedence(&self) -> Option<(Precedence, Option<[u8; 64]>)> {
+        match self {
+            Self::Charter(it) => Some((it.1.body.precedence(), Some(it.1.signature.0))),
+            Self::Decree(decree) => Some(((Era(0), decree.edition()), None)),
             Self::Recovery(_) => None,
         }
     }
@@ -422,8 +519,10 @@ pub enum Holdup {
 pub struct EraSummary {
     /// The namespace.
     pub namespace: Namespace,
-    /// The edition of its charter.
-    pub charter: Edition,
+    /// The precedence of its charter.
+    pub charter: Precedence,
+    /// The highest era of any charter, even an erased one.
+    pub chartered: Era,
     /// The era of its last restore or salvage.
     pub recovered: Option<Era>,
 }
@@ -431,7 +530,17 @@ pub struct EraSummary {
 impl EraSummary {
     /// Whether it names nothing older than `other` does.
     pub fn covers(&self, other: &Self) -> bool {
-        self.charter >= other.charter && self.recovered >= other.recovered
+        self.has_charters_of(other) && self.recovered >= other.recovered
+    }
+
+    /// The same for charters alone.
+    pub fn has_charters_of(&self, other: &Self) -> bool {
+        self.charter >= other.charter && self.chartered >= other.chartered
+    }
+
+    /// The era of its charter.
+    pub fn charter_era(&self) -> Era {
+        self.charter.1.0
     }
 }
 

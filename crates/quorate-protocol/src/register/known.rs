@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Context;
-use crate::crypto::PublicKey;
-use crate::formats::ballot::{Ballot, Form, Rank};
+use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::{Body, Certified, MAX_LINKS, Shown};
@@ -190,8 +189,7 @@ impl Known {
     }
 
     /// Nothing shows when a signature was made. So if the signer's credential has ended, an honest member must
-    /// [back](Answer::backs) the write. If a charter voids the signer, one must have taken a write which shows that
-    /// no such charter was in force.
+    /// [back](Answer::backs) the write. If a charter voids it, one must hold it.
     fn is_signed(&mut self, cx: &mut impl Context, tally: &Tally, rank: Rank) -> bool {
         let faults = cx.faults();
         (0..self.entries.len()).any(|at| {
@@ -201,29 +199,10 @@ impl Known {
             let proof = entry.proof.check(|it| cx.is_signed(entry.member, &self.key, rank, it));
             let Some(&Proof { signer, .. }) = proof else { return false };
             if cx.is_void(&signer, rank.ballot) {
-                return faults.include_honest(holders(tally, rank.fingerprint))
-                    || faults.include_honest(self.takers(cx, signer, rank.ballot));
+                return faults.include_honest(holders(tally, rank.fingerprint));
             }
             let is_backed = |end| faults.include_honest(tally.members(|it| it.backs(rank, end)));
             cx.ending(&signer).is_none_or(is_backed) || cx.is_overridden()
-        })
-    }
-
-    /// The members that have shown a void top of the same era, whose signer was voided no later than `signer`.
-    fn takers(
-        &self,
-        cx: &impl Context,
-        signer: PublicKey,
-        at: Ballot,
-    ) -> impl Iterator<Item = usize> {
-        self.entries.iter().filter_map(move |Entry { member, rank, proof, .. }| {
-            let (Evidence::Unchecked(proof) | Evidence::Valid(proof)) = proof else { return None };
-            // An old record can be void whoever signed it.
-            let is_void = [rank.ballot.form, at.form] == [Form::Write; 2]
-                && cx.is_void(&proof.signer, rank.ballot);
-            let is_alike =
-                proof.signer == signer || is_void && cx.has_outlasted(&signer, &proof.signer);
-            (is_alike && rank.ballot.era == at.era).then_some(*member)
         })
     }
 

@@ -52,11 +52,6 @@ pub trait Context: Mask {
         false
     }
 
-    /// Whether every charter that let `other` sign let `signer` do so too, if the latest voids both.
-    fn has_outlasted(&self, signer: &PublicKey, other: &PublicKey) -> bool {
-        signer == other
-    }
-
     /// How a writer's credential has ended, unless it has not or a charter voids it.
     fn ending(&self, _: &PublicKey) -> Option<Ending> {
         None

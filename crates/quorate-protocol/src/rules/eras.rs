@@ -3,8 +3,12 @@
 //! A signature is judged only to tell whether an undecided write is authentic. A decided one needs none,
 //! since an honest member vouches for it. So members that know different certificates can delay each
 //! other, but never pass over a chosen write.
+//!
+//! Whatever a restore has erased is still validly signed, and wrong clocks may have given it any era. So a recovery
+//! closes the namespace, and every later charter and ballot names that recovery. `experiments/eras/recoveries.py`
+//! is a model of these rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::quorum::Faults;
 use crate::crypto::{PublicKey, Verified};
@@ -23,8 +27,13 @@ const LAST_DATED: u32 = 4_102_444_800;
 pub struct Eras {
     charter: Charter,
     signed_charter: Option<EraCertificate>,
+    /// A charter that has lost to that one, though its era is higher. A member may have entered that era, and can't
+    /// go back, so the owner must pass it.
+    erased: Option<EraCertificate>,
     /// By group, and by whether it is a restore.
     recoveries: BTreeMap<(GroupId, bool), (Recovery, EraCertificate)>,
+    /// The eras of those that close the namespace, and are later than any that the charter names.
+    unanswered: BTreeSet<Era>,
 }
 
 impl Eras {
@@ -33,7 +42,9 @@ impl Eras {
         Self {
             charter: Charter::first(namespace),
             signed_charter: None,
+            erased: None,
             recoveries: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
         }
     }
 
@@ -48,34 +59,52 @@ impl Eras {
             let recovery = signed.body;
             self.recoveries
                 .insert((recovery.group, recovery.is_restore()), (recovery, certificate));
-        } else if let Some(charter) = certificate.charter() {
-            (self.charter, self.signed_charter) = (charter, Some(certificate));
+        } else {
+            let loser = match certificate.charter().filter(|_| self.is_outranked_by(&certificate)) {
+                Some(charter) => {
+                    self.charter = charter;
+                    self.signed_charter.replace(certificate)
+                }
+                None => Some(certificate),
+            };
+            let highest = self.erased.take().into_iter().chain(loser).max_by_key(|it| it.era());
+            self.erased = highest.filter(|it| it.era() > self.charter.era);
         }
+        let closing = self.recoveries.values().filter(|(it, _)| it.closes).map(|(it, _)| it.era);
+        self.unanswered = closing.filter(|era| *era > self.charter.last_reopened()).collect();
         true
     }
 
-    /// Whether a certificate of its namespace supersedes what it knows, and so is worth a check.
+    /// Whether a certificate of its namespace adds to what it knows, and so is worth a check.
     pub fn is_news(&self, certificate: &EraCertificate) -> bool {
         if let EraCertificate::Recovery(signed) = certificate {
             let (recovery, topic) = (signed.body, (signed.body.group, signed.body.is_restore()));
             return self.recoveries.get(&topic).is_none_or(|(known, _)| known.era < recovery.era);
         }
+        self.is_outranked_by(certificate) || certificate.era() > self.chartered()
+    }
+
+    /// Whether a certificate would replace its charter.
+    pub fn is_outranked_by(&self, certificate: &EraCertificate) -> bool {
         let known = self.signed_charter.as_ref().and_then(EraCertificate::precedence);
-        certificate.precedence() > known.or(Some((self.charter.edition(), None)))
+        certificate.precedence() > known.or(Some((self.charter.precedence(), None)))
     }
 
     /// Everything that it has learned, the charter first. A session must carry all of it before any
     /// ballot of the latest era, or its other end would take a revoked writer's writes in that era.
     pub fn certificates(&self) -> impl Iterator<Item = &EraCertificate> {
-        self.signed_charter
-            .iter()
-            .chain(self.recoveries.values().map(|(_, certificate)| certificate))
+        let recoveries = self.recoveries.values().map(|(_, certificate)| certificate);
+        self.signed_charter.iter().chain(&self.erased).chain(recoveries)
     }
 
     /// Names those certificates.
     pub fn summary(&self) -> EraSummary {
-        let (namespace, charter) = (self.charter.namespace, self.charter.edition());
-        EraSummary { namespace, charter, recovered: self.last_recovery() }
+        EraSummary {
+            namespace: self.charter.namespace,
+            charter: self.charter.precedence(),
+            chartered: self.chartered(),
+            recovered: self.last_recovery(),
+        }
     }
 
     /// The owner's latest charter.
@@ -83,9 +112,48 @@ impl Eras {
         &self.charter
     }
 
+    /// A charter that a recovery has erased, if its era is above the latest charter's.
+    pub fn erased(&self) -> Option<&EraCertificate> {
+        self.erased.as_ref()
+    }
+
+    fn chartered(&self) -> Era {
+        self.erased.as_ref().map_or(self.charter.era, EraCertificate::era)
+    }
+
     /// The latest era. Writers take their ballots from it, and replicas raise their minimum to it.
     pub fn latest(&self) -> Era {
-        self.charter.era.max(self.last_recovery().unwrap_or_default())
+        self.chartered().max(self.last_recovery().unwrap_or_default())
+    }
+
+    /// The lowest ballot at `counter` that a writer may prepare now.
+    pub fn ballot(&self, counter: Micros) -> Ballot {
+        Ballot::at(self.latest(), counter).after(self.charter.last_reopened())
+    }
+
+    /// Whether no client is served until the owner signs a charter. So no charter can void a write after an honest
+    /// member has taken it.
+    pub fn is_closed(&self) -> bool {
+        !self.unanswered.is_empty() || self.erased.is_some()
+    }
+
+    /// The eras of the recoveries that the owner has yet to name.
+    pub fn unanswered(&self) -> &BTreeSet<Era> {
+        &self.unanswered
+    }
+
+    /// Whether a charter from before the last recovery has reached that one's era. Members may then hold writes that
+    /// the recovery would void, so the operator must sign a later one before they serve.
+    pub fn is_overtaken(&self) -> bool {
+        self.unanswered.last().is_some_and(|recovery| *recovery <= self.chartered())
+    }
+
+    /// Whether a write at `ballot` is of no history that led to the present one. Either its era is one in which the
+    /// namespace was closed, or its writer did not know of the recovery before that era.
+    pub fn is_erased(&self, ballot: Ballot) -> bool {
+        let last = self.charter.reopened.range(..=ballot.era).next_back();
+        self.unanswered.first().is_some_and(|closed| *closed <= ballot.era)
+            || last.is_some_and(|(closed, open)| ballot.era < *open || ballot.recovery() < *closed)
     }
 
     /// The era of the last restore or salvage of any group. Votes and receipts of transactions from
@@ -116,6 +184,11 @@ impl Eras {
         self.admit(ballot) && self.charter.allows(signer, ballot.era)
     }
 
+    /// The same for a write. Unlike a ceiling, that has a whole ballot.
+    pub fn counts(&self, signer: &PublicKey, ballot: Ballot) -> bool {
+        self.may_sign(signer, ballot) && !self.is_erased(ballot)
+    }
+
     /// Whether the signature of a writer with this key counts in the latest era.
     ///
     /// Once it does not, its earlier signatures count even if its credential has ended. The era that voids it can't
@@ -124,15 +197,15 @@ impl Eras {
         self.charter.allows(signer, self.latest())
     }
 
-    /// Whether honest members may have taken writes at `ballot` under an older charter, since a restore or a
-    /// salvage had erased this one.
+    /// Whether honest members may hold writes at `ballot` that this charter voids. Copies can be of another history,
+    /// and before 0.5.0 a restored group served under whatever charter it had.
     pub fn may_have_lacked_charter(&self, ballot: Ballot) -> bool {
         self.admit(ballot) && ballot.form == Form::Write && Some(ballot.era) <= self.last_recovery()
     }
 
-    /// Whether a restore or a salvage began the latest era. A member can be in that one without its charter.
+    /// Whether anything but its charter began the latest era. A member can be in that one without the charter.
     pub fn is_in_recovery(&self) -> bool {
-        self.last_recovery() >= Some(self.charter.era)
+        self.erased.is_some() || self.last_recovery() >= Some(self.charter.era)
     }
 
     /// Whether anybody's signature counts at `ballot`.
@@ -149,7 +222,7 @@ impl Eras {
 
     /// Whether 2f+1 votes for a write at `ballot` still show that it is chosen.
     pub fn believes_votes(&self, ballot: Ballot) -> bool {
-        self.last_recovery().is_none_or(|era| era <= ballot.era)
+        self.last_recovery().is_none_or(|era| era <= ballot.era) && !self.is_erased(ballot)
     }
 
     /// The number of a new era. `clock` is a time that an honest replica has reached, so that a restore

@@ -91,7 +91,7 @@ pub fn absorbs(
     since_start: &Tally,
 ) -> bool {
     flags.is_blind
-        && chosen.ballot.step == 0
+        && chosen.ballot.is_prepared()
         && outranks(chosen.ballot, attempts)
         && since_start.has_quorum(|answer| answer.bound() < chosen.ballot)
 }

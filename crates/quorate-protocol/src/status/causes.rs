@@ -3,9 +3,12 @@
 use super::Cause;
 use crate::map::{Map, NodeId};
 
+/// A clause that tells anybody who meets a closed namespace what to do.
+pub const WHY_CLOSED: &str = "a group's disks were restored or salvaged, and its owner has yet to run `quorate namespace reopen`";
+
 impl Cause {
     /// Every [label](Cause::label).
-    pub const LABELS: [&str; 9] = [
+    pub const LABELS: [&str; 10] = [
         "undecided",
         "disk_full",
         "comparing",
@@ -15,6 +18,7 @@ impl Cause {
         "suspended",
         "unverified",
         "disputed",
+        "closed",
     ];
 
     /// Its name in metrics and JSON.
@@ -29,6 +33,7 @@ impl Cause {
             suspended,
             unverified,
             disputed,
+            closed,
         ] = Self::LABELS;
         match self {
             Self::Undecided(_) => undecided,
@@ -40,6 +45,7 @@ impl Cause {
             Self::Suspended => suspended,
             Self::Unverified(_) => unverified,
             Self::Disputed(..) => disputed,
+            Self::Closed => closed,
         }
     }
 
@@ -63,6 +69,7 @@ impl Cause {
                     "key {id} has an unfinished write, which needs a client with a writer's credential. If one is connected, the credential that made the write may have expired: start every server, or have the owner run `quorate namespace revoke` on that credential"
                 )
             }
+            Self::Closed => WHY_CLOSED.into(),
             Self::Full => "the disk is full".into(),
             Self::Comparing => "every key is being compared with the peers'".into(),
             Self::Following(_) if servers.is_empty() => "missed writes are being fetched".into(),

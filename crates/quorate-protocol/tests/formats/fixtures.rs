@@ -6,6 +6,8 @@ use std::path::Path;
 
 use borsh::BorshSerialize;
 use quorate_protocol::crypto::encode;
+use quorate_protocol::formats::ballot::Era;
+use quorate_protocol::formats::era::Recovery;
 use quorate_protocol::wire::write_frame;
 use sha2::{Digest, Sha256};
 
@@ -51,7 +53,10 @@ fn replies_are_pinned() {
 
 #[test]
 fn signed_bytes_are_pinned() {
-    pin("statements.txt", samples::statements());
+    let closure = Recovery { closes: true, ..samples::recovery().body };
+    let reopening = samples::charter().body.reopen([(Era(2), Era(3))]);
+    let later = [("closure", encode(&closure)), ("reopening", encode(&reopening))];
+    pin("statements.txt", samples::statements().into_iter().chain(later));
 }
 
 #[test]

@@ -28,8 +28,12 @@ use quorate_protocol::wire::{
 use crate::samples::*;
 
 const PREPARE: Prepare = Prepare { ballot: BALLOT, turn: 10, is_urgent: true };
-const KNOWN: EraSummary =
-    EraSummary { namespace: NAMESPACE, charter: (Era(2), 3), recovered: Some(Era(4)) };
+const KNOWN: EraSummary = EraSummary {
+    namespace: NAMESPACE,
+    charter: (Era(1), (Era(2), 3)),
+    chartered: Era(5),
+    recovered: Some(Era(4)),
+};
 
 fn slots() -> SlotSet {
     SlotSet::from_fn(|slot| slot < 3)

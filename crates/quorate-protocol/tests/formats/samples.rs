@@ -174,9 +174,12 @@ pub fn charter() -> Signed<Charter> {
     signed(&owner(), rotated.revoke(Era(3), &[server(9).public()]).unwrap())
 }
 
-fn recovery() -> Signed<Recovery> {
+pub fn recovery() -> Signed<Recovery> {
     let remedy = era::Remedy::Restore { floor: BALLOT };
-    signed(&operator(), Recovery { namespace: NAMESPACE, era: Era(4), group: 1, remedy })
+    signed(
+        &operator(),
+        Recovery { namespace: NAMESPACE, era: Era(4), group: 1, remedy, closes: false },
+    )
 }
 
 pub fn loss() -> Signed<Loss> {

@@ -8,6 +8,7 @@
 //! | `operator.key` | The key that signs maps, unless it is kept elsewhere |
 //! | `maps/` | Every map that was signed |
 //! | `cluster.map` | The newest map, to give to servers and clients, and any that is pending |
+//! | `recoveries` | The namespaces that a restore or a salvage must close, and the last eras that those began |
 //! | `next.draft` | A map that waits to be signed on another machine |
 
 mod change;
@@ -96,6 +97,10 @@ impl Home {
     /// The key's path.
     pub fn key_file(&self) -> PathBuf {
         self.key.clone().unwrap_or_else(|| self.dir.join("operator.key"))
+    }
+
+    pub(crate) fn recoveries_file(&self) -> PathBuf {
+        self.dir.join("recoveries")
     }
 
     fn draft_file(&self) -> PathBuf {

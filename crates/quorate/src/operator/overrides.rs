@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use quorate_client::admin::{Admin, Answers, Inventory, Problem};
+use quorate_client::admin::{Admin, Answers, Inventory, Problem, recorded_namespaces};
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
@@ -164,7 +164,9 @@ impl Salvage {
             json,
             |_| Ok(Remedy::Salvage),
             |admin, key, group| {
-                let mut inventory = admin.inventory(group, &[], ERA_PATIENCE)?;
+                let record = self.recipients.home.recoveries_file();
+                let others = recorded_namespaces(&record)?;
+                let mut inventory = admin.inventory(group, &others, ERA_PATIENCE)?;
                 let holders = holders_of_dropped_keys(admin, group, &inventory);
                 ensure!(
                     holders.is_empty() || self.accept_deleted_keys,
@@ -174,7 +176,9 @@ impl Salvage {
                  on, add --accept-deleted-keys: such keys then return",
                     names(admin.map(), holders).join(", ")
                 );
-                Ok(admin.begin_salvage(&mut inventory, key, ERA_PATIENCE)?)
+                admin.begin_salvage(&mut inventory, (key, &record), ERA_PATIENCE)?;
+                super::restore::note_closed(&inventory);
+                Ok(())
             },
         )
     }

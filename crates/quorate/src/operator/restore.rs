@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use quorate_client::admin::{Admin, Inventory};
+use quorate_client::admin::{Admin, Inventory, recorded_namespaces};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Namespace;
@@ -23,7 +23,7 @@ pub(crate) struct Restore {
     /// The group whose members now run on copies of their disks
     #[arg(long)]
     group: GroupId,
-    /// A namespace that no server knows, since it was created after the copies were made
+    /// A namespace that was first written after the copies were made, and was not created in this directory
     #[arg(long = "namespace", value_name = "ID")]
     namespaces: Vec<Namespace>,
     /// Go on though a member is silent, declared faulty or outdated. Deleted keys may return, and the
@@ -33,6 +33,15 @@ pub(crate) struct Restore {
     /// How long to wait for each step
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = crate::times::duration)]
     timeout: Duration,
+}
+
+/// Says what is left to do after a restore or a salvage.
+pub(super) fn note_closed(inventory: &Inventory) {
+    for namespace in inventory.namespaces() {
+        note(format_args!(
+            "namespace {namespace} is closed until its owner runs `quorate namespace reopen`"
+        ));
+    }
 }
 
 impl Restore {
@@ -55,7 +64,7 @@ impl Restore {
              salvage --group {group} --accept-loss`, and then run this again"
         );
 
-        let mut inventory = self.take_inventory(&mut admin)?;
+        let mut inventory = self.take_inventory(&mut admin, home)?;
         let silent = Vec::from_iter(inventory.silent.iter().copied());
         let emergencies = Held(admin.emergencies(&silent, PATIENCE));
         let declared = emergencies.declared(admin.map(), group);
@@ -85,7 +94,7 @@ impl Restore {
                 names(admin.map(), members.iter().copied()).join(", ")
             );
         }
-        admin.begin_restore(&mut inventory, &key, timeout)?;
+        admin.begin_restore(&mut inventory, (&key, &home.recoveries_file()), timeout)?;
         if !declared.is_empty() {
             // Nobody endorses during an emergency, so the restore's era could never complete.
             let end = Fact::Emergency(emergencies.end(&map, &key, group)?);
@@ -104,15 +113,9 @@ impl Restore {
         if !held.is_empty() {
             note(warning);
         }
-        let unfinished = admin.await_recovery(&mut inventory, timeout)?;
-        for (namespace, why) in &unfinished {
-            note(format_args!(
-                "namespace {namespace} has yet to finish. Its listings, backups and read-only clients wait for \
-                 that. A server says that {why}. `quorate cluster status` shows whether it needs you"
-            ));
-        }
-        let count = inventory.namespaces().count();
-        let unfinished = Vec::from_iter(unfinished.keys().map(Namespace::to_string));
+        note_closed(&inventory);
+        let unfinished = Vec::from_iter(inventory.namespaces().map(|it| it.to_string()));
+        let count = unfinished.len();
         let value =
             json!({ "group": group, "namespaces": count, "unfinished": unfinished, "held": held });
         report(json, value, format_args!("restored group {group} in {count} namespaces"))?;
@@ -120,10 +123,12 @@ impl Restore {
     }
 
     /// A few members' horizons matter only until the others have merged, so it gives them time for that.
-    fn take_inventory(&self, admin: &mut Admin) -> anyhow::Result<Inventory> {
+    fn take_inventory(&self, admin: &mut Admin, home: &Home) -> anyhow::Result<Inventory> {
+        let others =
+            [recorded_namespaces(&home.recoveries_file())?, self.namespaces.clone()].concat();
         let began = Instant::now();
         loop {
-            let found = admin.inventory(self.group, &self.namespaces, self.timeout)?;
+            let found = admin.inventory(self.group, &others, self.timeout)?;
             let is_over = self.accept_deleted_keys || began.elapsed() >= self.timeout;
             if found.outweighs_those_ahead || is_over {
                 return Ok(found);

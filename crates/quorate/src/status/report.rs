@@ -130,8 +130,9 @@ impl Report {
             .collect();
         let mut nodes: Vec<Replica> = nodes.into_values().collect();
         nodes.sort_by_key(|node| node.group);
+        let worst = groups.iter().map(|group| group.health).max();
         Self {
-            health: groups.iter().map(|group| group.health).max().unwrap_or(Health::Unavailable),
+            health: worst.filter(|_| !checkup.is_closed(map)).unwrap_or(Health::Unavailable),
             epoch: map.epoch(),
             phase: phase_name(&map.phase),
             is_settled: matches!(map.phase, Phase::Settled),

@@ -66,9 +66,12 @@ pub(super) fn text(all: &[StuckWatermark]) -> Option<String> {
             ),
             _ => String::new(),
         };
+        let subject = match stuck.cause == Cause::Closed.label() {
+            true => format!("Namespace {} has been closed", stuck.namespace),
+            false => format!("The watermark of namespace {} has been stuck", stuck.namespace),
+        };
         format!(
-            "The watermark of namespace {} has been stuck for {}, because {} (by the word of {}).{progress}",
-            stuck.namespace,
+            "{subject} for {}, because {} (by the word of {}).{progress}",
             humantime::format_duration(Duration::from_secs(stuck.seconds)),
             stuck.description,
             stuck.reported_by.join(", "),

@@ -61,6 +61,7 @@ pub fn restore_all(dev: &mut Dev) {
         empty(&node.runtime_dir);
     });
     eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+    dev.reopen();
 }
 
 #[test]
@@ -171,6 +172,7 @@ fn a_salvage_asks_before_it_takes_dropped_keys_from_an_old_copy() {
         dev.run("salvage --group 0 --accept-loss");
         dev.run("cluster status --strict").code == 0
     });
+    dev.reopen();
     assert_every_other_is_left(&dev);
 }
 
@@ -201,6 +203,7 @@ fn salvage_beside_leftovers(lost: usize, is_kept: fn(usize) -> bool) {
         dev.run(&salvage);
         dev.run("cluster status --strict").code == 0
     });
+    dev.reopen();
     for (place, name) in names().enumerate().filter(|(_, name)| has_moved(name)) {
         assert_eq!(client.get(&name).wait().unwrap().is_some(), is_kept(place), "{name}");
     }
@@ -236,6 +239,7 @@ fn a_backup_that_follows_copies_every_key_again_after_a_restore_of_the_disks() {
     }
     dev.resume("");
     eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+    dev.reopen();
 
     let mut follow = dev.command("backup b --recipient key.pub --follow --every 1s");
     let _backup = Background::start(&mut follow, &dev.path("log"));

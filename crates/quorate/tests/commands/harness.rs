@@ -210,6 +210,14 @@ impl Dev {
         finish(&mut self.command(line), b"")
     }
 
+    /// Ends a restore or a salvage, with a copy of the owner's file that knows of no revocation or rotation.
+    pub fn reopen(&self) {
+        let copy = tempfile::tempdir_in(self.dir()).unwrap();
+        let owner = copy.path().join("owner");
+        fs::copy(self.path("cluster/client/dev.owner"), &owner).unwrap();
+        self.run(&format!("namespace reopen --keep-all --owner {}", owner.display())).ok();
+    }
+
     /// Runs the command with a clock that is fast.
     pub fn run_an_hour_ahead(&self, line: &str) -> Ran {
         finish(shift_clock(&mut self.command(line), "+1h"), b"")

@@ -128,6 +128,7 @@ fn salvaging_brings_back_what_one_disk_has_left() {
 
     dev.run("salvage --group 0").fails(2, "gone for good");
     dev.run("salvage --group 0 --accept-loss").ok();
+    dev.reopen();
     wait_until_healthy(&dev);
     assert_eq!(dev.run("get k").ok(), "v");
 }
@@ -169,6 +170,7 @@ fn the_advice_works_when_a_wiped_member_and_a_swapped_newcomer_wait_for_each_oth
     });
     dev.run("salvage --group 0 --accept-loss").ok();
     dev.run("cluster apply").ok();
+    dev.reopen();
     assert_eq!(dev.run("get k").ok(), "v");
 }
 

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use quorate::dev::{NodeEntry, operator_home};
 use quorate::operator::{Home, Ledger};
 use quorate_client::admin::Admin;
+use quorate_client::keys::Owner;
+use quorate_client::rotation::Rotator;
 use quorate_client::{Certificate, Change, Client};
 use quorate_protocol::placement;
 use quorate_protocol::quota::Terms;
@@ -15,7 +17,7 @@ use rustix::process::Signal;
 use crate::changes::copy_directory;
 use crate::drops::await_records;
 use crate::harness::{Background, Dev, empty, eventually, kill, signal};
-use crate::rotation::restores::{hide_copy, mark, restore_files};
+use crate::rotation::restores::{end_restore, hide_copy, mark, restore_files};
 
 const KEYS: usize = 40;
 const FIRST_MAP: &str = "cluster/operator/maps/000001.map";
@@ -88,6 +90,7 @@ fn a_group_from_before_it_gained_keys_waits_for_salvage() {
     };
     eventually("it waits", || nodes.iter().all(asks_for_salvage));
     eventually("it is salvaged", || dev.run("salvage --group 0 --accept-loss").code == 0);
+    dev.reopen();
     assert!((1..KEYS).contains(&count(&dev, "saved")));
 }
 
@@ -241,6 +244,7 @@ fn salvage_beside_marked_old_owners(restored: &[u16]) {
     for id in restored {
         dev.run(&format!("cluster restore --group {id} --timeout 10s")).ok();
     }
+    dev.reopen();
     assert_eq!(count(&dev, "copied"), KEYS);
 }
 
@@ -275,6 +279,7 @@ fn salvage_beside_few_old_owners(replaced: usize) {
             group(&dev, id).iter().all(|node| dev.status_of(&node.name)["state"] == "voting")
         });
     }
+    dev.reopen();
     assert_eq!(count(&dev, "copied"), KEYS);
 }
 
@@ -310,6 +315,7 @@ fn a_salvage_waits_for_a_silent_server_that_may_hold_the_last_copies() {
     });
     let _last = dev.restart(&old[0]);
     eventually("all vote", || new.iter().all(|it| dev.status_of(&it.name)["state"] == "voting"));
+    dev.reopen();
     assert_eq!(count(&dev, "copied"), KEYS);
 }
 
@@ -397,7 +403,7 @@ fn update_after_a_restore(is_ended: bool, update: Option<&'static str>) {
 
     dev.resume("");
     if is_ended {
-        dev.run("cluster restore --group 0").ok();
+        end_restore(&dev, 0);
     }
     assert_eq!(count(&dev, "copied"), KEYS);
     if let Some(value) = update {
@@ -450,6 +456,7 @@ fn marked_copies_serve_nobody_until_the_restores_command_even_after_a_restart() 
     assert!(early.get("key0").wait().is_err() && early.put("key0", "early").wait().is_err());
 
     assert_eq!(dev.run("--json cluster restore --group 0").json()["held"], serde_json::json!([]));
+    dev.reopen();
     assert_eq!(count(&dev, "copied"), KEYS);
     dev.stop();
     dev.resume("");
@@ -482,6 +489,7 @@ fn copied_files_with_their_old_map_take_no_write_until_the_restores_command() {
 
     let _new: Vec<_> = new.iter().map(|node| dev.restart(node)).collect();
     eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+    dev.reopen();
     put_all(&dev, "saved");
     assert_eq!(count(&dev, "saved"), KEYS);
 }
@@ -529,6 +537,7 @@ fn restore_from_both_sides_of_a_reboot(is_marked: bool) {
     dev.run("cluster restore --group 0").fails(2, "quorate salvage --group 0");
     dev.run("salvage --group 0 --accept-loss").ok();
     eventually("they have caught up", || dev.run("cluster restore --group 0").code == 0);
+    dev.reopen();
     assert_eq!(count(&dev, "copied"), KEYS);
 }
 
@@ -560,10 +569,9 @@ fn decide_copies_of_different_ages(is_marked: bool) {
             mark(node).ok();
         }
     });
-    let put = client.put("another", "key");
-    let report = dev.run("--json cluster restore --group 0 --timeout 2m").json();
-    put.wait().unwrap();
-    assert_eq!(report["unfinished"], serde_json::json!([]));
+    end_restore(&dev, 0);
+    client.put("another", "key").wait().unwrap();
+    assert_eq!(dev.run("list").ok().lines().count(), names.len() + 1);
     assert!(client.multi_get(&names).wait().into_iter().all(|value| value.unwrap().is_some()));
 }
 
@@ -583,6 +591,10 @@ fn a_restored_group_that_waits_for_a_writer_is_not_called_unavailable() {
     });
     let report = dev.run("--json cluster restore --group 0 --timeout 5s").json();
     assert_ne!(report["unfinished"], serde_json::json!([]));
+    // Unlike the command, this does not stay to decide the key.
+    let owner = Owner::load(&dev.path("cluster/client/dev.owner")).unwrap();
+    let rotator = Rotator::open(&owner, client(&dev).map(), Default::default(), None);
+    rotator.unwrap().reopen(None).unwrap();
     eventually("all count as voters", || {
         dev.run("status --json").json()["groups"][0]["voting"] == 4
     });
@@ -626,8 +638,8 @@ fn a_restore_beside_a_declared_member_serves_readers() {
         nodes.iter().all(|node| dev.status_of(&node.name)["state"] == "restored")
     });
     dev.run("cluster restore --group 0").fails(2, "node-3 was declared faulty");
-    let report = dev.run("--json cluster restore --group 0 --accept-deleted-keys").json();
-    assert_eq!(report["unfinished"], serde_json::json!([]));
+    dev.run("cluster restore --group 0 --accept-deleted-keys").ok();
+    dev.reopen();
     eventually("it lists", || dev.run("list").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
 
@@ -652,14 +664,12 @@ fn status_ends_a_restore_whose_command_came_before_the_declaration() {
         })
     };
     let restore = "cluster restore --group 0 --accept-deleted-keys";
-    eventually("the command refers to the status", || {
-        let ran = dev.run(&format!("{restore} --timeout 2s"));
-        ran.code == 0 && ran.stderr.contains("quorate cluster status")
-    });
+    eventually("the command ends", || dev.run(&format!("{restore} --timeout 2s")).code == 0);
     advises("declare --group 0 --faulty node-3");
     dev.run("declare --group 0 --faulty node-3").ok();
     advises("`quorate cluster restore` again");
     dev.run(restore).ok();
+    dev.reopen();
     eventually("it lists", || dev.run("list").code == 0);
 }
 
@@ -676,7 +686,7 @@ fn a_server_that_joins_unmarked_copies_waits_with_them() {
     for node in dev.manifest().nodes {
         assert_eq!(dev.status_of(&node.name)["state"], "restored", "{}", node.name);
     }
-    dev.run("cluster restore --group 0").ok();
+    end_restore(&dev, 0);
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
 }
@@ -692,6 +702,7 @@ fn a_marked_server_that_has_no_copy_starts_and_merges() {
     nodes.iter().for_each(|node| _ = mark(node).ok());
     let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
     eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+    dev.reopen();
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
 }
@@ -711,6 +722,7 @@ fn one_salvage_brings_back_a_group_that_was_added() {
     eventually("they wait", || group(&dev, 1).iter().all(asks));
     dev.run("salvage --group 1 --accept-loss").ok();
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    dev.reopen();
     put_all(&dev, "later");
 }
 
@@ -730,6 +742,7 @@ fn a_change_says_that_it_waits_for_a_restore_and_goes_on_after_it() {
     });
     dev.run("cluster restore --group 1").ok();
     dev.run("cluster apply").ok();
+    dev.reopen();
     assert_eq!(count(&dev, "copied"), KEYS);
 }
 

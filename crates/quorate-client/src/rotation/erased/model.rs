@@ -60,7 +60,7 @@ impl World {
         let seen = seen([&record, &last]);
         if seen.adds_to(&last) {
             let era = self.era();
-            self.publish(seen.repeat(&last, era).unwrap());
+            self.publish(seen.repeat(&last, era, None).unwrap());
         }
         let next = self.now();
         assert!(!self::seen([&record, &last, &next]).adds_to(&next), "it would never end");
@@ -118,7 +118,7 @@ fn an_erased_rotation_that_made_room_makes_it_again() {
     let full = Charter::first(NAMESPACE).revoke(Era(2), &revoked).unwrap();
     let kept = BTreeMap::from([(key(0), Bytes::new())]);
     let erased = full.clone().rotate(Era(4), kept).unwrap().finish_rotation();
-    let repeated = seen([&erased, &full]).repeat(&full, Era(8)).unwrap().finish_rotation();
+    let repeated = seen([&erased, &full]).repeat(&full, Era(8), None).unwrap().finish_rotation();
     assert_eq!(Vec::from_iter(repeated.listed.keys()), [&key(0)]);
     assert!(!seen([&erased, &full, &repeated]).adds_to(&repeated));
 }

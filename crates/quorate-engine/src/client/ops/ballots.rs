@@ -74,7 +74,7 @@ impl<C: Cipher> Context<C> {
             self.ballots.ceiling = Some(self.sign_ceiling(limit));
         }
         (self.ballots.last, self.ballots.lead) = (counter, needed);
-        Some(Ballot { writer, ..Ballot::at(self.eras.latest(), counter) })
+        Some(Ballot { writer, ..self.eras.ballot(counter) })
     }
 
     /// Has its later ballots pass a rival's, so that a writer whose clock is ahead gets its turns too.

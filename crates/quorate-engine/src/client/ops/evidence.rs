@@ -89,7 +89,7 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
         let signer = Holder { namespace: key.namespace, key: proof.signer };
         // An honest member may hold a write whose signer this client does not admit.
         let is_admitted =
-            eras.may_sign(&proof.signer, rank.ballot) || eras.may_have_lacked_charter(rank.ballot);
+            eras.counts(&proof.signer, rank.ballot) || eras.may_have_lacked_charter(rank.ballot);
         if verifier.writer(&signer).is_none() || !is_admitted {
             return false;
         }
@@ -101,11 +101,7 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
     }
 
     fn is_void(&self, signer: &PublicKey, ballot: Ballot) -> bool {
-        !self.cx.eras.may_sign(signer, ballot) || self.cx.eras.is_left_behind(ballot)
-    }
-
-    fn has_outlasted(&self, signer: &PublicKey, other: &PublicKey) -> bool {
-        self.cx.eras.charter().has_outlasted(signer, other)
+        !self.cx.eras.counts(signer, ballot) || self.cx.eras.is_left_behind(ballot)
     }
 
     fn ending(&self, signer: &PublicKey) -> Option<Ending> {

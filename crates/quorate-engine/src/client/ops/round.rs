@@ -262,7 +262,7 @@ impl Round {
                 continue;
             };
             let is_final = match obstacle {
-                Obstacle::Refused(Refusal::Overloaded) => !stubborn,
+                Obstacle::Refused(Refusal::Overloaded | Refusal::Closed) => !stubborn,
                 Obstacle::Refused(why) => why.is_for_lack_of_room(),
                 _ => !stubborn,
             };

@@ -10,7 +10,7 @@ use super::shell::Ran;
 use super::{HOME, Operator};
 use crate::chaos::{RECOVERY_LIMIT, disks};
 
-const OWNER: &str = "cluster/client/dev.owner";
+pub(super) const OWNER: &str = "cluster/client/dev.owner";
 
 impl Operator<'_> {
     pub(super) fn run_misfit_commands(&mut self) -> anyhow::Result<()> {

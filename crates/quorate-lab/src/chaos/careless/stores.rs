@@ -14,6 +14,7 @@ use memchr::memmem::find;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::commands::OWNER;
 use super::{HOME, Operator, Slip};
 use crate::chaos::disks::{self, files_under};
 
@@ -190,7 +191,14 @@ impl Operator<'_> {
                 operator.shell.run(&format!("salvage --group 0 --accept-loss --dir {HOME}"))?;
             }
             operator.are_voting(&members)
-        })
+        })?;
+        if self.shell.ask(&format!("cluster status --dir {HOME}"))?.contains("namespace reopen") {
+            self.note("status advises reopening")?;
+            let line =
+                format!("namespace reopen --keep-all --owner {OWNER} --map {HOME}/cluster.map");
+            self.shell.run(&line)?.expect_success()?;
+        }
+        Ok(())
     }
 
     /// Copies one file, all of them, or any number between.

@@ -405,7 +405,7 @@ impl Registers {
         if woken == wakes && now.steady < until {
             return Ok(Err(Progress::Blocked(until)));
         }
-        let is_settled = is_decided && ballot.step == 0;
+        let is_settled = is_decided && ballot.is_prepared();
         let (write, missing_under) =
             (top.hashed(running.id), top.plaintext.is_none().then_some(offer.horizon));
         let turn = Turn {

@@ -679,16 +679,23 @@ impl Evidence {
         let is_rival = |it: &Answer| !it.top.is_absent() && it.top.fingerprint != fingerprint;
         // An heir can't see what its own group holds.
         let is_heir = cx.view.has_switched() && cx.view.is_overridden;
-        // Only this group's own recovery can have undone the rotation that voided an old record.
-        let is_void = cx.host.is_left_behind(&self.namespace, ballot)
-            && !self.is_restored
-            && cx.view.is_usual();
+        let is_void =
+            cx.host.is_erased(&self.namespace, ballot) || self.stays_void(cx, write.rank());
         !is_void && cx.host.could_sign(&write.key().namespace, &write.signer(), ballot.era)
             || self.tally.faults().include_honest(self.tally.holders(fingerprint, State::Copied))
             || cx.view.allowances.is_salvage
                 && is_salvaged(&self.tally, &self.lost, write.rank())
                 && !self.tally.answers().iter().any(is_rival)
                 && !is_heir
+    }
+
+    /// Whether a rotation before 0.4.0 has voided a record, and no recovery has undone that. Only this group's own
+    /// can have, and it has not if an honest member's watermark has passed the record without it.
+    fn stays_void(&self, cx: Context, record: Rank) -> bool {
+        let is_recovered = self.is_restored || cx.host.is_marked() || !cx.view.is_usual();
+        let has_passed = |it: &Answer| it.top < record && record.ballot < it.bounds.watermark;
+        cx.host.is_left_behind(&self.namespace, record.ballot)
+            && (!is_recovered || self.tally.faults().include_honest(self.tally.members(has_passed)))
     }
 
     /// Whether a write can be from before its signer's credential ended. A peer that does not vote may have lost what

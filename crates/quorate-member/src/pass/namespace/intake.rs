@@ -68,8 +68,10 @@ impl Pass {
     pub(in crate::pass) fn learn_batch(&mut self, cx: Context, batch: &CheckedBatch) -> bool {
         let (writer, mut ballots) =
             (batch.writer(), batch.writes().iter().map(|it| it.rank().ballot));
-        let is_admitted =
-            ballots.all(|it| cx.host.may_sign(&writer.namespace, &writer.key, it.era));
+        let is_admitted = ballots.all(|it| {
+            cx.host.may_sign(&writer.namespace, &writer.key, it.era)
+                && !cx.host.is_erased(&writer.namespace, it)
+        });
         if is_admitted {
             self.books.acceptor.accept(cx.now, None, batch, Bitmap::EMPTY);
         }

@@ -7,7 +7,7 @@ use quorate_protocol::wire::Request;
 
 use super::{WRITERS, put, with_small_limits, writer};
 use crate::group::NEVER;
-use crate::restores::{order, recovery};
+use crate::restores::{order, recovery, reopening};
 use crate::wired::Wired;
 use crate::{eras, writes};
 
@@ -28,9 +28,10 @@ fn restored_members_keep_the_credentials_that_their_unfinished_writes_need() {
     group.run(5 * SECOND);
 
     let erased = eras::rotation(&group, 2, &[kept.key.public()]).finish_rotation();
+    let reopening = reopening(&group, erased.clone(), 3);
     let (erased, restore) = (Request::Era(eras::sign(&group, erased)), recovery(&group, 0, 3));
     let release = Request::Release { request: 1, epoch: group.map.epoch(), number: 0 };
-    [erased, restore, release].iter().for_each(|it| order(&mut group, it));
+    [erased, restore, release, reopening].iter().for_each(|it| order(&mut group, it));
     group.run(2 * SECOND);
     let found = Wired::join(group, &kept, 0).perform(1, Operation::Get);
     assert_eq!(found, Some("value".into()));

@@ -101,8 +101,8 @@ impl Proposer {
             recovery: Recovery::new(cx),
             failures: 0,
         };
-        match kept.and_then(|KeptPromise(write)| Some((write.header().ballot.next_step()?, write)))
-        {
+        let next = |ballot: Ballot| ballot.next_step().filter(|it| !it.is_prepared());
+        match kept.and_then(|KeptPromise(write)| Some((next(write.header().ballot)?, write))) {
             Some((ballot, write)) => {
                 assert_eq!(*write.key(), key, "a promise is kept for one key");
                 call.promises = Promises::new(cx.faults(), ballot);
@@ -167,7 +167,7 @@ impl Proposer {
     /// Answers [`WriteStep::Prepare`].
     pub fn prepared(&mut self, cx: &impl Context, ballot: Ballot) {
         assert!(matches!(self.phase, Phase::Starting), "it asked for a ballot");
-        assert!(ballot > self.ballot() && ballot.step == 0, "a call's ballots rise");
+        assert!(ballot > self.ballot() && ballot.is_prepared(), "a call's ballots rise");
         (self.promises, self.asked) = (Promises::new(cx.faults(), ballot), Asked::default());
         (self.phase, self.may_release) = (Phase::Preparing, true);
     }
@@ -385,7 +385,7 @@ impl Proposer {
         out.push(WriteStep::Offer(Parent {
             ballot: self.ballot(),
             write: base.write.clone(),
-            is_decided: is_found_decided || self.ballot().step > 0,
+            is_decided: is_found_decided || !self.ballot().is_prepared(),
             is_settled: is_found_decided && !self.recovery.is_in_doubt(),
             watermark: base.candidate.map(watermark).unwrap_or_default(),
             missing_under: base

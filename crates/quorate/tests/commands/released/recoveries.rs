@@ -1,6 +1,6 @@
 //! Restores of a group's disks and salvages, which a release finished or left unfinished.
 
-use super::{Site, upgrade_in_place, upgrade_with_a_reboot};
+use super::{OWNER, Site, upgrade_in_place, upgrade_with_a_reboot};
 
 /// The release ended its restore with a rotation, which shut a credential out.
 fn carry_on_after_recoveries(mut site: Site) {
@@ -52,6 +52,7 @@ fn marked_copies_serve_nobody_until_their_restore_is_ended() {
     site.run("cluster apply --timeout 60s").ok();
     site.run("get first/0").fails(3, "no quorum");
     site.run("cluster restore --group 0").ok();
+    site.run(&format!("namespace reopen --keep-all {OWNER}")).ok();
     site.wait_until_healthy();
     site.carry_on(1);
 }

@@ -22,14 +22,12 @@ fn erase(before: &[&str], erased: &str) -> Dev {
 }
 
 fn mend(dev: &Dev) {
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
 }
 
 #[test]
 fn no_command_voids_what_was_signed_since_the_restore() {
-    for (erased, repeat) in
-        [("revoke thief", "rotate --disks-restored"), ("rotate --keep kept", "share kept")]
-    {
+    for (erased, repeat) in [("revoke thief", "reopen"), ("rotate --keep kept", "share kept")] {
         let dev = erase(&[], erased);
         dev.run("--config thief.toml put key between").ok();
         let era = open(&dev, "kept").last_recovery().unwrap().unwrap();
@@ -51,6 +49,15 @@ fn a_revocation_is_repeated_though_another_copy_has_left_the_thief_out() {
 }
 
 #[test]
+fn an_erased_rotation_is_repeated_though_a_copy_with_no_record_has_reopened_and_rotated() {
+    let dev = erase(&["rotate --keep kept thief"], "rotate --keep kept");
+    dev.run("--config thief.toml get key").ok();
+    mend(&dev);
+    dev.run("--config thief.toml get key").fails(2, "was not given it");
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+}
+
+#[test]
 fn a_data_key_that_another_copy_shared_with_the_thief_is_replaced() {
     let dev = erase(&["rotate --keep kept"], "revoke thief");
     dev.run(&format!("namespace share thief {SECOND}")).ok();
@@ -65,7 +72,7 @@ fn a_data_key_that_another_copy_shared_with_the_thief_is_replaced() {
 fn the_list_of_credentials_repeats_a_revocation_whose_record_is_lost() {
     let dev = erase(&[], "revoke thief");
     fs::remove_file(dev.path("cluster/client/dev.owner.rotation")).unwrap();
-    let line = format!("namespace rotate {OWNER} --disks-restored --keep kept");
+    let line = format!("namespace reopen {OWNER} --keep kept");
     dev.run(&format!("{line} thief")).fails(2, "has been revoked");
     dev.run(&line).ok();
     dev.run(&format!("namespace share thief {SECOND}")).fails(2, "has been revoked");

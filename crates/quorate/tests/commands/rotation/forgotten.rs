@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use quorate_client::Client;
 use quorate_client::admin::Admin;
 use quorate_client::rotation::EraCertificate;
 
@@ -11,8 +12,8 @@ use super::{OWNER, begin_rotation, issue, latest, left_behind, open, rotator};
 use crate::harness::Dev;
 
 /// Offers a charter to the servers, as a client that slept through the restore would.
-fn offer(dev: &Dev, forgotten: &EraCertificate) {
-    let (owner, map) = (rotator(dev).0, open(dev, "old").map());
+pub(super) fn offer(dev: &Dev, forgotten: &EraCertificate) {
+    let (owner, map) = (rotator(dev).0, Client::open(dev.manifest().client_config).unwrap().map());
     let mut admin = Admin::as_client(map, &owner.own_access()).unwrap();
     let answers = admin.deliver(&forgotten.clone().into(), Duration::from_secs(60));
     assert!(answers.values().all(Result::is_ok));

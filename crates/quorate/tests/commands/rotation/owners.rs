@@ -148,8 +148,8 @@ fn a_damaged_rotation_record_does_not_pass_for_mending_a_restore() {
     dev.run(&format!("namespace revoke thief {OWNER}")).ok();
     flip(&dev, RECORD, 60, 1);
     let line = format!("namespace rotate {OWNER} --disks-restored");
-    dev.run(&line).fails(2, "repeat the revocations");
+    dev.run(&line).fails(2, "Name the credentials to let in");
     fs::remove_file(dev.path(RECORD)).unwrap();
-    dev.run(&line).fails(2, "repeat the revocations");
+    dev.run(&line).fails(2, "Name the credentials to let in");
     dev.run(&format!("{line} --keep kept")).ok();
 }

@@ -2,14 +2,21 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use quorate::dev::NodeEntry;
-use quorate_client::Client;
+use quorate_client::keys::Owner;
+use quorate_client::rotation::{Charter, Era, EraCertificate, Rotator};
+use quorate_client::{Client, Options};
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::time::{Now, SECOND};
 use rustix::process::Signal;
 
-use super::{OWNER, issue, open};
+use super::forgotten::offer;
+use super::{OWNER, issue, open, rotator};
 use crate::harness::{Background, Dev, Ran, empty, eventually, finish, kill, signal};
 
+const RECORD: &str = "cluster/client/dev.owner.rotation";
 const KEEP: &str = "--keep kept cluster/client/dev.credential";
 
 fn fill(client: &Client, count: usize) -> Vec<String> {
@@ -67,6 +74,7 @@ pub(crate) fn mark(node: &NodeEntry) -> Ran {
 
 pub(crate) fn end_restore(dev: &Dev, group: u16) {
     dev.run(&format!("cluster restore --group {group}")).ok();
+    dev.reopen();
 }
 
 /// Restores the only group, as the manual says.
@@ -126,9 +134,18 @@ fn disks_from_before_a_rotation_lose_no_key() {
     check(&gateway, &names);
     drop(gateway);
 
-    restore_all(&mut dev);
+    let (owner, before) = rotator(&dev);
+    let (map, record) = (open(&dev, "kept").map(), before.certificate().cloned());
+    drop(before);
+    with_each_disk(&mut dev, |node| {
+        restore(node);
+        mark(node).ok();
+    });
+    dev.run("cluster restore --group 0").ok();
+    // Unlike the command, this encrypts no key again.
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+    Rotator::open(&owner, map, options, record.as_ref()).unwrap().reopen(None).unwrap();
     dev.run("--config kept.toml put since saved").ok();
-    dev.run(&format!("namespace share kept {OWNER}")).ok();
     let client = Client::open(dev.path("kept.toml")).unwrap();
     // The keys are under a data key that is older than either of the keyring's.
     check(&client, &names);
@@ -170,7 +187,7 @@ fn a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move() {
     let newcomer = dev.manifest().nodes.into_iter().find(|node| node.group == 2).unwrap();
     dev.run(&format!("dev replace {} --dir cluster", newcomer.name)).ok();
 
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
     check(&gateway, &names);
 }
 
@@ -240,7 +257,7 @@ fn disks_of_another_history_are_restored_together() {
     });
     end_restore(&dev, 0);
 
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
 }
 
@@ -261,7 +278,7 @@ fn disks_of_another_history_that_return_one_by_one_change_no_key() {
         check(&client, &names);
     };
     check_all();
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
     check_all();
 }
 
@@ -274,7 +291,7 @@ fn a_restore_that_the_operator_never_ends_loses_no_key() {
     dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
     with_each_disk(&mut dev, restore);
 
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
     check(&gateway, &names);
 }
 
@@ -303,27 +320,39 @@ fn the_rotation_record_repeats_a_revocation_that_a_restore_erased() {
     dev.run(&format!("namespace revoke thief {OWNER}")).ok();
     restore_all(&mut dev);
     dev.run("--config thief.toml put key between").ok();
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
     dev.run("--config thief.toml put key after").fails(2, "revoked");
 }
 
 #[test]
-fn an_owner_shuts_a_thief_out_before_the_restored_group_serves() {
-    the_owner_goes_first(false, true);
+fn a_thief_whose_revocation_a_restore_erased_never_gets_in() {
+    restore_past_a_revocation(false, true);
 }
 
 #[test]
-fn an_owner_shuts_a_thief_out_between_a_salvage_and_the_end_of_a_restore() {
-    the_owner_goes_first(true, true);
+fn a_thief_whose_revocation_a_salvage_erased_never_gets_in() {
+    restore_past_a_revocation(true, true);
 }
 
 /// Only the list of credentials then has the revocation, as it does one by 0.3.0.
 #[test]
-fn an_owner_with_no_rotation_record_shuts_a_thief_out_before_the_restored_group_serves() {
-    the_owner_goes_first(false, false);
+fn a_revoked_thief_never_gets_in_after_a_restore_though_the_rotation_record_is_lost() {
+    restore_past_a_revocation(false, false);
 }
 
-fn the_owner_goes_first(salvages: bool, has_record: bool) {
+/// Runs the owner's command, while the credential `name` keeps trying to write. Every try must fail.
+fn reopen_against(dev: &Dev, name: &str, flags: &str) {
+    let put = || dev.run(&format!("--config {name}.toml put key after"));
+    put().fails(3, "`quorate namespace reopen`");
+    let line = format!("namespace reopen {OWNER} {flags}");
+    let mut owner = Background::start(&mut dev.command(&line), &dev.path("reopen.log"));
+    while owner.0.try_wait().unwrap().is_none() {
+        assert_ne!(put().code, 0, "it got in");
+    }
+    assert!(owner.0.wait().unwrap().success(), "{:?}", fs::read_to_string(dev.path("reopen.log")));
+}
+
+fn restore_past_a_revocation(salvages: bool, has_record: bool) {
     let mut dev = Dev::start("--gateways 0");
     issue(&dev, "thief", "writer");
     dev.run("--config thief.toml put key before").ok();
@@ -344,24 +373,16 @@ fn the_owner_goes_first(salvages: bool, has_record: bool) {
             dev.run("salvage --group 0 --accept-loss").code == 0
         });
     }
-    let mut repeat = format!("namespace rotate {OWNER} --disks-restored");
     if !has_record {
-        fs::remove_file(dev.path("cluster/client/dev.owner.rotation")).unwrap();
-        repeat += " --keep cluster/client/dev.credential";
+        fs::remove_file(dev.path(RECORD)).unwrap();
     }
-    let waiting = Background::start(&mut dev.command(&repeat), &dev.path("rotate.log"));
-    eventually("the thief is refused", || {
-        dev.run("--config thief.toml get key").stderr.contains("revoked")
-    });
-    waiting.kill();
-    end_restore(&dev, 0);
+    eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+    reopen_against(&dev, "thief", if has_record { "" } else { "--keep-all" });
     dev.run("--config thief.toml put key after").fails(2, "revoked");
-    dev.run(&repeat).ok();
     assert_eq!(dev.run("get key").ok(), "before");
 }
 
-/// The owner goes first, and its command gets no further before the group serves.
-fn put_of_a_left_out_writer_after_a_restore(has_record: bool) -> Ran {
+fn restore_past_a_rotation(has_record: bool) {
     let mut dev = Dev::start("--gateways 0");
     ["kept", "thief", "left-out"].iter().for_each(|it| drop(issue(&dev, it, "writer")));
     dev.run("--config kept.toml put key before").ok();
@@ -372,28 +393,88 @@ fn put_of_a_left_out_writer_after_a_restore(has_record: bool) -> Ran {
         restore(node);
         mark(node).ok();
     });
+    dev.run("cluster restore --group 0").ok();
     if !has_record {
-        fs::remove_file(dev.path("cluster/client/dev.owner.rotation")).unwrap();
+        fs::remove_file(dev.path(RECORD)).unwrap();
+        dev.run(&format!("namespace reopen {OWNER}")).fails(2, "--keep");
     }
-    let repeat = format!("namespace rotate {OWNER} --disks-restored {KEEP}");
-    let waiting = Background::start(&mut dev.command(&repeat), &dev.path("rotate.log"));
-    eventually("the owner has gone first", || {
-        dev.run("--config thief.toml get key").stderr.contains("revoked")
-    });
-    waiting.kill();
+    reopen_against(&dev, "left-out", if has_record { "" } else { KEEP });
+    dev.run("--config left-out.toml put key after").fails(2, "was not given it");
+    dev.run("--config thief.toml get key").fails(2, "revoked");
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "before");
+}
+
+#[test]
+fn a_left_out_writer_never_gets_in_after_a_restore() {
+    restore_past_a_rotation(true);
+}
+
+#[test]
+fn a_left_out_writer_never_gets_in_after_a_restore_though_the_rotation_record_is_lost() {
+    restore_past_a_rotation(false);
+}
+
+#[test]
+fn a_closed_namespace_names_the_command_and_stays_closed_wherever_its_keys_move() {
+    let dev = Dev::start("--groups 2");
+    let (_, client) = issue(&dev, "kept", "writer");
+    let names = fill(&client, 30);
+    let command = "`quorate namespace reopen`";
+    assert!(dev.run("cluster restore --group 0").stderr.contains(command));
+    dev.run("dev grow --dir cluster").ok();
+    for read in client.multi_get(&names).wait() {
+        assert!(read.unwrap_err().to_string().contains(command));
+    }
+    for status in ["status", "cluster status"] {
+        let ran = dev.run(status);
+        assert!(String::from_utf8_lossy(&ran.stdout).contains(command), "{ran:?}");
+    }
+    dev.run("list").fails(3, command);
+    for other in ["revoke kept", "share kept", "rotate --keep kept"] {
+        dev.run(&format!("namespace {other} {OWNER}")).fails(3, command);
+    }
+    dev.run(&format!("namespace reopen {OWNER} --keep-all")).ok();
+    check(&Client::open(dev.manifest().client_config).unwrap(), &names);
+    dev.run("cluster status --strict").ok();
+}
+
+#[test]
+fn a_namespace_that_the_copies_never_had_is_closed_too() {
+    let mut dev = Dev::start("--gateways 0");
+    with_each_disk(&mut dev, copy);
+    dev.run("namespace create new.owner").ok();
+    dev.run("namespace issue thief --owner new.owner --role writer").ok();
+    let config = "map_file = 'cluster/operator/cluster.map'\ncredential_file = 'thief'";
+    fs::write(dev.path("thief.toml"), config).unwrap();
+    dev.run("namespace revoke thief --owner new.owner").ok();
+    restore_all(&mut dev);
+    dev.run("--config thief.toml put key value").fails(3, "`quorate namespace reopen`");
+    dev.run("namespace reopen --owner new.owner").ok();
+    dev.run("--config thief.toml put key value").fails(2, "revoked");
+}
+
+/// The clocks of the first restore were fast, and only the operator's directory is left to show that.
+#[test]
+fn a_second_restore_outranks_one_that_it_has_erased() {
+    let mut dev = Dev::start("--gateways 0");
+    let (_, client) = issue(&dev, "kept", "writer");
+    client.put("key", "saved").wait().unwrap();
+    drop(client);
+    with_each_disk(&mut dev, copy);
+    // An era ahead of the clocks has the same effect.
+    let owner = Owner::load(&dev.path("cluster/client/dev.owner")).unwrap();
+    let ahead = Era((Now::read().wall / SECOND) as u32 + 3600);
+    let charter = Charter { era: ahead, ..Charter::first(owner.namespace()) };
+    let charter = Signed::new(&open(&dev, "kept").map().cluster, &owner.own_access().key, charter);
+    let admission = owner.own_access().credential.admission.clone();
+    offer(&dev, &EraCertificate::Charter(Box::new((admission, charter))));
     end_restore(&dev, 0);
-    dev.run("--config left-out.toml put key after")
-}
+    let erased = open(&dev, "kept").last_recovery().unwrap().unwrap();
+    assert!(erased > ahead);
 
-#[test]
-fn an_owner_shuts_a_left_out_writer_out_before_the_restored_group_serves() {
-    put_of_a_left_out_writer_after_a_restore(true).fails(2, "was not given it");
-}
-
-#[test]
-#[should_panic(expected = "it got in")]
-fn known_issue_a_left_out_writer_gets_in_after_a_restore_if_the_rotation_record_is_lost() {
-    assert_ne!(put_of_a_left_out_writer_after_a_restore(false).code, 0, "it got in");
+    restore_all(&mut dev);
+    assert!(open(&dev, "kept").last_recovery().unwrap().unwrap() > erased);
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
 }
 
 #[test]
@@ -412,7 +493,7 @@ fn another_copys_charter_after_a_restore_undoes_no_revocation_and_no_rotation() 
         }
         restore_all(&mut dev);
         dev.run("namespace revoke leaver --owner second.owner").ok();
-        dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+        dev.run(&format!("namespace reopen {OWNER}")).ok();
 
         for (name, is_out) in [("thief", true), ("leaver", true), ("left-out", rotates)] {
             let ran = dev.run(&format!("--config {name}.toml put other value"));
@@ -457,5 +538,6 @@ fn a_restore_needs_consent_while_a_member_is_silent() {
     dev.run("cluster restore --group 0").fails(2, &format!("{} did not answer", silent.name));
     let report = dev.run("--json cluster restore --group 0 --accept-deleted-keys").json();
     assert_eq!(report["namespaces"], 1);
+    dev.reopen();
     assert_eq!(dev.run("get key").ok(), "value");
 }

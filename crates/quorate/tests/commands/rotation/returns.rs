@@ -20,7 +20,7 @@ fn a_forgotten_complete_charter_undoes_no_later_share() {
     rotator(&dev).1.share(&[late.parse().unwrap()]).unwrap();
     dev.run("--config late.toml put key saved").ok();
 
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
     replace_three_servers(&dev);
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
     dev.run("--config late.toml put key again").ok();
@@ -59,7 +59,7 @@ fn restore_twice(rotate: fn(&Dev, &str)) {
     dev.run(&format!("namespace share kept {OWNER}")).ok();
     replace_three_servers(&dev);
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
-    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
 }
 

@@ -287,11 +287,11 @@ impl Writes {
         // A member says that it has room again just before it answers a prepare.
         let is_unsure = match scene.shortage {
             Some(_) => cx.shortage(group, began.steady).is_none(),
-            None => scene.parent.ballot.step == 0 && cx.suspects_shortage(group),
+            None => scene.parent.ballot.is_prepared() && cx.suspects_shortage(group),
         };
         if is_unsure {
             let until = began.steady + 2 * cx.grace(group);
-            if scene.parent.ballot.step > 0 {
+            if !scene.parent.ballot.is_prepared() {
                 self.begin_again(cx);
                 return Ok(true);
             } else if cx.now.steady < until {
