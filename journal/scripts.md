@@ -6,6 +6,8 @@ Of 27 cases of stock software that pass on Valkey, 5 passed on 0.3.0. Every lock
 
 ## The interpreter
 
+Lua 5.1 has since [replaced Luau](interpreter.md).
+
 | Option | Why not |
 |---|---|
 | Lua 5.1, as Redis has | A loop around `pcall` and a runaway pattern can't be stopped. The bundled release lacks Redis's fix for CVE-2025-49844 |

@@ -5,7 +5,7 @@
 **The cause.** A script first runs with 1 MiB of heap, and runs again with 64 MiB if it is stopped for memory. Luau's stack is on that heap. `lua_checkstack` swallows a refused allocation, so `unpack` says "too many results to unpack". That passed for the script's own error, whose earlier writes count.
 
 **The fix.** I read each caller of `lua_checkstack` in Luau's VM, and each message for a size. All of them now stop the run, as does any error object of a native function, such as that of `redis.sha1hex` without heap.
-An `unpack` of over 8,000 values has the same message, so it now gets `NOTAPPLIED` where Redis gives a script's error.
+An `unpack` of over 8,000 values has the same message, so it got `NOTAPPLIED` where Redis gives a script's error. That [broke Dramatiq](unpack-is-not-caught.md).
 
 These limits are also ours, and also let the earlier writes count. Each now applies nothing.
 

@@ -100,3 +100,38 @@ return {{("abc"):gsub("(a)(b", {a = 1 / 3})}, {("abc"):gsub("()b", {[2] = "x"})}
 return {("%s|%5s|%.2s|%q"):format("a\0b", "a\0b", "a\0b", "a\0b"), ("a\0b%d%%"):format(1), ("%c|%3c|%-3c|%c"):format(0, 256, 0, 65)}
 local long = ("a\0"):rep(50) return {("%s|%5s|%.70s|%s"):format(long, long, long, long:sub(3))}
 return redis.error_reply("a\0 c")
+
+-- What an interpreter that is only close to Lua 5.1 gets wrong
+local z = -(ARGV[1] - 10) return tostring(z ^ 0.5) .. tostring((-1/0) ^ 0.5)
+return {tostring(0/0), tostring(-(0/0)), tostring(1/0), tostring(-1/0), tostring(-0), tostring(0 * -1), 0/0 .. "", ("%f %g %5.1f"):format(0/0, -(0/0), 1/0)}
+return {tostring(tonumber("ff", 16)), tostring(tonumber("-ff", 16)), tostring(tonumber("zz", 36)), tostring(tonumber("8", 8)), tostring(tonumber(11, 2)), tostring(tonumber("ffffffffffffffff", 16)), tostring(tonumber(1e15, 16)), tostring(tonumber("1.5", 10))}
+return {pcall(string.format, "%s", {}) and 1 or 0, pcall(string.format, "%s", nil) and 1 or 0, pcall(string.format, "%s", true) and 1 or 0, pcall(string.format, "%*", 1) and 1 or 0}
+local t = {} for i = 1, 6 do t[i] = i end t[4] = nil return #t
+local function f(...) return #{...} end return {f(1, nil, 3), f(nil, nil), f(1, nil, 3, nil), f(nil, 2)}
+local r = {} for k in pairs({[10] = 1, [20] = 1, [3] = 1}) do r[#r + 1] = k end return r
+local function f() return function() end end return f() == f()
+local t = {} t.a, t.a = 1, 2 return t.a
+local a a, a = 1, 2 return a
+local t = {1, 2} local i = 1 t[i], t[i] = t[i] - 1, t[i] + 1 return t
+local b = {x = 100} local p, q = "x", "x" b[p], b[q] = b[p] - 5, b[q] + 5 return b.x
+local t = {"b", [1] = "a"} return t[1]
+local r = {} for i = 1e-17, 2 do r[#r + 1] = ("%.17g"):format(i) end return r
+local t = setmetatable({}, {__eq = function() return false end}) return t == t
+return pcall(function() for k in {1} do end end) and 1 or 0
+local t = setmetatable({}, {__tostring = function() return 1 / 3 end}) return type(tostring(t))
+math.randomseed(42) return {math.random(100), math.random(100), math.random(5, 10), tostring(math.random())}
+math.randomseed(1799999999123456) return {math.random(100), math.random(100)}
+math.randomseed(-7.9) return {math.random(100), math.random(-100, 100), math.random(2.9)}
+math.randomseed("12") return math.random(2147483647)
+math.randomseed(1) return math.random(1e10)
+local function n(c) return (pcall(function() return unpack({}, 1, c) end)) and 1 or 0 end return {n(7996), n(7997), n(7998), n(7999), n(8000), n(25000)}
+local function n(c) local t = {} for i = 1, c do t[i] = i end return (pcall(function() unpack(t) end)) and 1 or 0 end return {n(7998), n(7999), n(8000), n(25000)}
+return {select(2, pcall(error, 1/3)), type(select(2, pcall(error, 1))), type(select(2, pcall(function() error(1) end))), select(2, pcall(function() error(1/3) end))}
+return {select(2, pcall(assert, false, "m")), select(2, pcall(function() assert(false, "m") end)), select(2, pcall(function() assert(false) end)), select(2, pcall(function() assert(false, 1/3) end))}
+return 0x1p4
+return 0xffffffffffffffffff .. ""
+local t = setmetatable({}, {__concat = function() return "c" end}) return t .. "a"
+local t = setmetatable({}, {__len = function() return 5 end}) return #t
+local function f(...) return arg.n end return f(1)
+local function f(n) if n == 0 then return 0 end return f(n - 1) end return f(100000)
+return {pcall(next, {}, 1) and 1 or 0, pcall(ipairs) and 1 or 0, pcall(tostring) and 1 or 0, pcall(tonumber) and 1 or 0, pcall(type) and 1 or 0}

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_commands::{check_keys, integer, is};
-use quorate_scripts::{Invocation, Script};
+use quorate_scripts::{Invocation, Script, Seed};
 
 use self::cache::{Cache, Habits};
 pub(crate) use self::call::{Taken, run};
@@ -73,7 +73,7 @@ pub(crate) struct PackedEval {
     source: Bytes,
     keys: Vec<Bytes>,
     arguments: Vec<Bytes>,
-    seed: i32,
+    seed: Seed,
     is_read_only: bool,
     permit: PackedPermit,
 }
@@ -114,8 +114,12 @@ impl Scripts {
     pub(crate) fn calling(&self, command: &str, arguments: &[Bytes]) -> Eval {
         let source = format!("return redis.pcall('{command}', unpack(ARGV))");
         let (script, habits) = self.hidden.add(source.as_bytes(), true).expect("it compiles");
-        let invocation =
-            Invocation { script, keys: Vec::new(), arguments: arguments.into(), seed: 0 };
+        let invocation = Invocation {
+            script,
+            keys: Vec::new(),
+            arguments: arguments.into(),
+            seed: Seed::default(),
+        };
         Eval { invocation, habits, is_read_only: true, permit: Permit::default() }
     }
 

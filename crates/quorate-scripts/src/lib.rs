@@ -1,7 +1,7 @@
 //! A sandbox for the Lua scripts that Redis clients send.
 //!
-//! A [`Script`] is compiled once, and any thread can [run](Invocation::run) it. It sees Lua 5.1's
-//! pure functions, `cjson`, `cmsgpack`, `bit`, `struct` and the `redis` table, whose `call` goes to
+//! A [`Script`] is compiled once, and any thread can [run](Invocation::run) it. It runs on Lua 5.1, as in Redis, and sees that
+//! language's pure functions, `cjson`, `cmsgpack`, `bit`, `struct` and the `redis` table, whose `call` goes to
 //! a [`Host`]. It reaches nothing else, leaves nothing for the next run, and keeps to its [`Limits`].
 //!
 //! ```
@@ -20,19 +20,19 @@
 //!
 //! let script = Script::compile(b"return redis.call('ECHO', ARGV[1] .. '!')").unwrap();
 //! let (keys, arguments) = (vec![], vec!["hello".into()]);
-//! let invocation = Invocation { script: script.into(), keys, arguments, seed: 0 };
+//! let invocation = Invocation { script: script.into(), keys, arguments, seed: [0; 32] };
 //! let cpu = Duration::from_secs(60);
-//! let limits = Limits { deadline: Instant::now() + cpu, cpu, memory: 1 << 20, search: 1 << 20 };
+//! let limits = Limits { deadline: Instant::now() + cpu, cpu, memory: 1 << 20 };
 //! assert_eq!(invocation.run(&mut Echo, limits), Ok(Reply::text("hello!")));
 //! ```
 
-mod dialect;
 mod libraries;
 mod meter;
 mod replies;
 mod sandbox;
 mod script;
+mod source;
 
 pub use meter::{Limits, Stop};
-pub use sandbox::{Host, Invocation, REDIS_VERSION};
+pub use sandbox::{Host, Invocation, REDIS_VERSION, Seed};
 pub use script::{Digest, MAX_SOURCE, Script, digest_of};

@@ -7,7 +7,6 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// How often a run reads its thread's CPU time, which takes a system call.
 const CPU_INTERVAL: Duration = Duration::from_micros(100);
-
 /// What one run may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -17,9 +16,6 @@ pub struct Limits {
     pub cpu: Duration,
     /// The bytes of its heap, garbage included, and of anything that it encodes or sends at once.
     pub memory: usize,
-    /// The length of a text times that of a pattern. Some searches take that many steps, and can't
-    /// be interrupted.
-    pub search: u64,
 }
 
 /// Why a run was cut short. A script can't catch it, and nothing that the run did may count.
@@ -27,12 +23,10 @@ pub struct Limits {
 pub enum Stop {
     /// It passed [`Limits::deadline`] or [`Limits::cpu`].
     Time,
-    /// It passed [`Limits::memory`], or put over 8,000 values on the stack at once.
+    /// It passed [`Limits::memory`].
     Memory,
-    /// It passed [`Limits::search`].
-    Search,
-    /// It used something that only Redis's interpreter has, such as `loadstring` or tail calls. There
-    /// it would have gone on, so its calls so far may be half of its work.
+    /// It used something that only Redis has, such as `loadstring`, or nested too deeply. There
+    /// it may have gone on, so its calls so far may be half of its work.
     Unsupported,
     /// Its [`Host`](crate::Host) stopped it, and knows why.
     Host,
@@ -67,7 +61,13 @@ impl Meter {
     /// Stops the run. The error unwinds it, and every later [`tick`](Self::tick) raises it again.
     pub(crate) fn stop(&self, cause: Stop) -> mlua::Error {
         self.stop.set(self.stop.get().or(Some(cause)));
-        mlua::Error::runtime("the script was stopped")
+        mlua::Error::external("the script was stopped")
+    }
+
+    /// Stops the run for an error that is not the script's own. That is a lack of heap or of stack.
+    pub(crate) fn stop_for(&self, error: &mlua::Error) -> mlua::Error {
+        let is_deep = error.to_string().contains("stack overflow");
+        self.stop(if is_deep { Stop::Unsupported } else { Stop::Memory })
     }
 
     /// Call between any two steps of a run.
@@ -94,9 +94,5 @@ impl Meter {
     /// a small one can stand for any amount.
     pub(crate) fn hold(&self, bytes: usize) -> mlua::Result<()> {
         if bytes > self.limits.get().memory { Err(self.stop(Stop::Memory)) } else { self.tick() }
-    }
-
-    pub(crate) fn search(&self, steps: u64) -> mlua::Result<()> {
-        if steps > self.limits.get().search { Err(self.stop(Stop::Search)) } else { Ok(()) }
     }
 }

@@ -1,25 +1,23 @@
 //! Turns Lua's values into words and replies, and replies into values, as Redis does.
 
 use bytes::Bytes;
-use mlua::{IntoLua, Lua, MultiValue, Result, Table, Value};
+use mlua::{IntoLua, Lua, Result, Table, Value};
 use quorate_commands::{Protocol, Reply, format_double};
 
-use crate::libraries::number;
+use crate::libraries::{Many, number};
 use crate::meter::{Meter, Stop};
 
 /// The deepest nesting of a script's reply. Each level takes room on the stack of whoever encodes it.
 const MAX_DEPTH: usize = 100;
 
 /// The words of a command, or the error for them.
-pub(crate) fn words(
-    meter: &Meter,
-    values: MultiValue,
-) -> Result<std::result::Result<Vec<Bytes>, Reply>> {
-    if values.is_empty() {
+pub(crate) fn words(meter: &Meter, values: Many) -> Result<std::result::Result<Vec<Bytes>, Reply>> {
+    if values.count == 0 {
         return Ok(Err(Reply::error("Please specify at least one argument for this call")));
     }
-    let (mut words, mut bytes) = (Vec::with_capacity(values.len()), 0);
-    for value in values {
+    let (mut words, mut bytes) = (Vec::with_capacity(values.count), 0);
+    for value in values.iter() {
+        let value = value?;
         let word: Bytes = match (&value, number(&value)) {
             (Value::String(string), _) => Bytes::copy_from_slice(&string.as_bytes()),
             // Adding zero takes the sign off a negative zero, which is no integer to a command.
@@ -34,20 +32,23 @@ pub(crate) fn words(
 }
 
 /// What a script that has chosen `protocol` gets for a command's reply.
-pub(crate) fn to_value(lua: &Lua, protocol: Protocol, reply: Reply) -> Result<Value> {
+pub(crate) fn to_value(run: (&Lua, &Meter), protocol: Protocol, reply: Reply) -> Result<Value> {
+    let (lua, meter) = run;
+    // Lua compares each long string with the others that have its hash, which may be all of them.
+    meter.tick()?;
     let string = |bytes: &[u8]| lua.create_string(bytes).map(Value::String);
     let tagged = |tag: &str, value: Value| lua.create_table_from([(tag, value)]).map(Value::Table);
     let list = |items: &mut dyn Iterator<Item = Reply>| {
         let table = lua.create_table_with_capacity(items.size_hint().0, 0)?;
         for (at, item) in items.enumerate() {
-            table.raw_seti(at + 1, to_value(lua, protocol, item)?)?;
+            table.raw_seti(at + 1, to_value(run, protocol, item)?)?;
         }
         Ok(Value::Table(table))
     };
     let map = |pairs: &mut dyn Iterator<Item = (Reply, Reply)>| {
         let table = lua.create_table()?;
         for (key, value) in pairs {
-            table.raw_set(to_value(lua, protocol, key)?, to_value(lua, protocol, value)?)?;
+            table.raw_set(to_value(run, protocol, key)?, to_value(run, protocol, value)?)?;
         }
         table.into_lua(lua)
     };

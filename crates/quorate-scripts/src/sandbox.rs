@@ -3,13 +3,16 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
-use mlua::chunk::{ChunkMode, Compiler};
-use mlua::{Function, Lua, LuaOptions, LuaString, Result, StdLib, Table, Value, VmState};
+use mlua::chunk::ChunkMode;
+use mlua::{
+    Function, HookTriggers, Lua, LuaOptions, LuaString, Result, StdLib, Table, Value, VmState,
+};
 use quorate_commands::{Protocol, Reply};
 
-use crate::libraries::{json, msgpack};
+use crate::libraries::{Many, bit, json, msgpack, patterns, random, structs};
 use crate::meter::{Limits, Meter, Stop};
 use crate::replies;
 use crate::script::{Script, digest_of};
@@ -19,6 +22,11 @@ pub const REDIS_VERSION: &str = "7.2.0";
 const REDIS_VERSION_NUMBER: u32 = 0x07_02_00;
 /// An interpreter that a run has left with a larger heap is dropped.
 const KEPT_HEAP: usize = 4 << 20;
+/// How many instructions run between two ticks of the meter. One of them can copy a long string.
+const INSTRUCTIONS_PER_TICK: u32 = 32;
+
+/// Decides what `math.random` gives. It is so long that no two scripts draw the same ids.
+pub type Seed = [u8; 32];
 
 /// What `redis.call` calls.
 pub trait Host {
@@ -35,8 +43,8 @@ pub struct Invocation {
     pub keys: Vec<Bytes>,
     /// `ARGV`.
     pub arguments: Vec<Bytes>,
-    /// Decides what `math.random` gives.
-    pub seed: i32,
+    /// The same in each of its runs.
+    pub seed: Seed,
 }
 
 thread_local! {
@@ -70,18 +78,31 @@ struct Sandbox {
     /// What `redis.setresp` and `cjson` have been told in this run.
     protocol: Rc<Cell<Protocol>>,
     json: json::Settings,
+    random: random::Generator,
 }
 
 impl Sandbox {
     fn new(limits: Limits) -> Result<Self> {
-        let lua = Lua::new_with(StdLib::ALL_SAFE, LuaOptions::new().catch_rust_panics(false))?;
+        let libraries = StdLib::STRING | StdLib::TABLE | StdLib::MATH;
+        let lua = Lua::new_with(libraries, LuaOptions::new().catch_rust_panics(false))?;
         let (meter, json) = (Rc::new(Meter::new(limits)), json::Settings::default());
+        lua.set_app_data(meter.clone());
         let (native, protocol) = (lua.create_table()?, Rc::<Cell<Protocol>>::default());
         native.set("version", REDIS_VERSION)?;
         native.set("version_number", REDIS_VERSION_NUMBER)?;
         native.set("null", Value::NULL)?;
         native.set("cjson", json::library(&lua, &meter, &json)?)?;
         native.set("cmsgpack", msgpack::library(&lua, &meter)?)?;
+        native.set("patterns", patterns::library(&lua, &meter)?)?;
+        native.set("struct", structs::library(&lua, &meter)?)?;
+        native.set("bit", bit::library(&lua)?)?;
+        let random = random::Generator::default();
+        native.set("random", random::library(&lua, &random)?)?;
+        // The process's CPU time, which Redis gives, would count every thread of a gateway.
+        let began = Instant::now();
+        native
+            .set("clock", lua.create_function(move |_, ()| Ok(began.elapsed().as_secs_f64()))?)?;
+        native.set("line", lua.create_function(|lua, ()| Ok(current_line(lua)))?)?;
         let sha1hex = |lua: &Lua, text: LuaString| lua.create_string(digest_of(&text.as_bytes()));
         native.set("sha1hex", lua.create_function(sha1hex)?)?;
         let own = protocol.clone();
@@ -91,22 +112,18 @@ impl Sandbox {
         };
         native.set("set_protocol", lua.create_function(set_protocol)?)?;
         let own = meter.clone();
-        native.set("search", lua.create_function(move |_, steps| own.search(steps))?)?;
+        native.set("hold", lua.create_function(move |_, bytes: f64| own.hold(bytes as usize))?)?;
         for (name, stop) in [("out_of_memory", Stop::Memory), ("unsupported", Stop::Unsupported)] {
             let own = meter.clone();
             native.set(name, lua.create_function(move |_, ()| Err::<(), _>(own.stop(stop)))?)?;
         }
 
-        // Nothing changes the prelude's own globals, so calls of them can be inlined. It has no
-        // line numbers, which would turn up in scripts' errors.
-        lua.globals().set_safeenv(true);
-        let prelude = lua.load(include_str!("prelude.luau")).set_name("=prelude");
-        let prelude =
-            prelude.set_compiler(Compiler::new().set_optimization_level(2).set_debug_level(0));
+        let prelude = lua.load(include_str!("prelude.lua")).set_name("=prelude");
         let (globals, runner) = prelude.call(&native)?;
-        let own = meter.clone();
-        lua.set_interrupt(move |_| own.tick().map(|()| VmState::Continue));
-        Ok(Self { lua, meter, native, globals, runner, protocol, json })
+        let (own, ticks) =
+            (meter.clone(), HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_TICK));
+        lua.set_global_hook(ticks, move |_, _| own.tick().map(|()| VmState::Continue))?;
+        Ok(Self { lua, meter, native, globals, runner, protocol, json, random })
     }
 
     fn run(&self, invocation: &Invocation, host: &mut dyn Host, limits: Limits) -> Result<Reply> {
@@ -114,23 +131,30 @@ impl Sandbox {
         meter.begin(limits);
         protocol.take();
         json::reset(&self.json);
+        self.random.reset(invocation.seed);
         lua.set_memory_limit(lua.used_memory().saturating_add(limits.memory))?;
         let script = lua.load(&invocation.script.bytecode[..]).set_mode(ChunkMode::Binary);
-        let script = script.set_name("=user_script").set_environment(self.globals.clone());
-        let script = script.into_function()?;
-        self.set_input(invocation)?;
+        let script = script.set_environment(self.globals.clone()).into_function()?;
+        let list = |words: &[Bytes]| {
+            let list = lua.create_table_with_capacity(words.len(), 0)?;
+            for word in words {
+                meter.tick().and_then(|()| list.raw_push(LuaString::wrap(word)))?;
+            }
+            Ok::<_, mlua::Error>(list)
+        };
+        let input = (script, list(&invocation.keys)?, list(&invocation.arguments)?);
         let (is_ok, result): (bool, Value) = lua.scope(|scope| {
-            let call = scope.create_function_mut(|lua, values| {
+            let call = scope.create_function_mut(|lua, values: Many| {
                 let reply = match replies::words(meter, values)? {
                     Ok(words) => host.call(&words).ok_or_else(|| meter.stop(Stop::Host))?,
                     Err(error) => error,
                 };
                 let is_ok = !matches!(reply, Reply::Error(_));
-                let value = replies::to_value(lua, protocol.get(), reply);
-                Ok((is_ok, value.map_err(|_| meter.stop(Stop::Memory))?))
+                let value = replies::to_value((lua, meter), protocol.get(), reply);
+                Ok((is_ok, value.map_err(|error| meter.stop_for(&error))?))
             })?;
             self.native.raw_set("call", call)?;
-            self.runner.call((script, invocation.seed))
+            self.runner.call(input)
         })?;
         if is_ok {
             return replies::to_reply(meter, protocol.get(), &result);
@@ -143,14 +167,12 @@ impl Sandbox {
             None => format!("{message} script: {digest}"),
         }))
     }
+}
 
-    fn set_input(&self, Invocation { keys, arguments, .. }: &Invocation) -> Result<()> {
-        let list =
-            |words: &[Bytes]| self.lua.create_sequence_from(words.iter().map(LuaString::wrap));
-        let (keys, arguments) = (list(keys)?, list(arguments)?);
-        self.globals.set_readonly(false);
-        let set = self.globals.raw_set("KEYS", keys).and(self.globals.raw_set("ARGV", arguments));
-        self.globals.set_readonly(true);
-        set
-    }
+/// The line of the innermost call that is the script's own.
+fn current_line(lua: &Lua) -> Option<usize> {
+    let own_line = |call: &mlua::debug::Debug| {
+        call.current_line().filter(|_| call.source().source.as_deref() == Some("@user_script"))
+    };
+    (1..64).map_while(|level| lua.inspect_stack(level, own_line)).flatten().next()
 }

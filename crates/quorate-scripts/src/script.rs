@@ -2,9 +2,10 @@
 
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use bytes::Bytes;
-use mlua::chunk::Compiler;
+use mlua::chunk::ChunkMode;
+use mlua::{Lua, LuaOptions, StdLib};
 
-use crate::dialect;
+use crate::source::prepare;
 
 /// The most bytes of a script. The compiler can't be interrupted, so this bounds its time.
 pub const MAX_SOURCE: usize = 256 << 10;
@@ -40,16 +41,12 @@ impl Script {
             return Err(format!("a script may have {MAX_SOURCE} bytes"));
         }
         let (is_read_only, body) = split_shebang(source)?;
-        let body = dialect::translate(body);
-        if body.contains(&0) {
-            return Err("a script may have a zero byte only between quotes".into());
-        }
-        let bytecode = Compiler::new().compile(body).map_err(|error| {
+        let bytecode = bytecode(&prepare(body)?).map_err(|error| {
             let cause = match error {
                 mlua::Error::SyntaxError { message, .. } => message,
                 other => other.to_string(),
             };
-            format!("Error compiling script (new function): user_script:{cause}")
+            format!("Error compiling script (new function): {cause}")
         })?;
         let (source, digest) = (Bytes::copy_from_slice(source), digest_of(source));
         Ok(Self { source, digest, is_read_only, bytecode })
@@ -74,6 +71,14 @@ impl Script {
     pub fn size(&self) -> usize {
         size_of::<Self>() + self.source.len() + self.bytecode.len()
     }
+}
+
+fn bytecode(source: &[u8]) -> mlua::Result<Vec<u8>> {
+    let lua = Lua::new_with(StdLib::NONE, LuaOptions::new())?;
+    // A collection could free the chunk's name while the parser uses it, which is CVE-2025-49844.
+    lua.gc_stop();
+    let chunk = lua.load(source).set_mode(ChunkMode::Text).set_name("@user_script");
+    Ok(chunk.into_function()?.dump(false))
 }
 
 /// Whether a first line such as `#!lua flags=no-writes` forbids writes, and what follows it.

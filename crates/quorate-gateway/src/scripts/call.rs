@@ -17,7 +17,6 @@ use super::run::{Ran, Scope, Shown, Written};
 use super::runner::Runner;
 use super::threads::Job;
 use super::time::await_deadline;
-use super::workers::MAX_SEARCH;
 use crate::call::{Fits, Proposed, settle, transact, while_wanted};
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::limits::LARGE_HEAP;
@@ -157,15 +156,7 @@ fn cause_of(stop: Stop, transaction: &Transaction) -> String {
     match stop {
         Stop::Time => format!("the {subject} was still running at the timeout, or after 5 s"),
         Stop::Memory if !has_script => NO_ROOM.into(),
-        Stop::Memory => format!(
-            "the script needs more than {} MiB, or passes over 8,000 values at once",
-            LARGE_HEAP >> 20
-        ),
-        Stop::Search => {
-            format!(
-                "the script searches a text whose length, times its pattern's, is over {MAX_SEARCH}"
-            )
-        }
+        Stop::Memory => format!("the script needs more than {} MiB", LARGE_HEAP >> 20),
         Stop::Unsupported => {
             "the script nests its calls or tables too deeply, or uses loadstring or another \
              part of Redis's Lua that the gateway lacks"

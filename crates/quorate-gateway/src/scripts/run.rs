@@ -205,7 +205,7 @@ impl Run<'_> {
     /// `None` ends the run.
     fn script(&mut self, eval: &Eval, cells: &mut Vec<Cell>, limits: Limits) -> Option<Reply> {
         eval.permit.begin_run();
-        let seed = (eval.invocation.seed as u64) << 32;
+        let seed = u64::from_le_bytes(eval.invocation.seed.as_chunks().0[1]);
         let (told_time, refusal, touched) = Default::default();
         let mut host = Commands { run: self, eval, cells, seed, told_time, refusal, touched };
         let ended = eval.invocation.run(&mut host, limits);
@@ -305,7 +305,7 @@ impl Commands<'_, '_> {
         } else if !spec.is_read() {
             self.eval.habits.writes.set(true);
         }
-        self.seed += 1;
+        self.seed = self.seed.wrapping_add(1);
         let command = match spec.parse(arguments, self.seed) {
             Ok(command) => command,
             Err(error) => {

@@ -117,7 +117,7 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         ("for i = 1, 1e6 do end return 1", false),
         ("return #string.rep('x', 2e6) / 2e6", false),
         ("return #string.rep('x', 2e7) / 2e7", false),
-        ("return string.find(string.rep('x', 2e3), string.rep('x', 1e3), 1, true)", false),
+        ("return string.find(string.rep('x', 2e3), 'x*y') or 1", false),
     ] {
         let form = super::Form { by_digest: false, is_read_only: false };
         let eval = scripts.parse(form, &[source.into(), "0".into()], Default::default()).unwrap();

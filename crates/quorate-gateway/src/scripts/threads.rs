@@ -21,7 +21,6 @@ use crate::effort::Effort;
 const QUICK_CPU: Duration = Duration::from_micros(500);
 const QUICK_SCRIPTS: usize = 8;
 const QUICK_MEMORY: usize = 1 << 20;
-const QUICK_SEARCH: u64 = 1 << 20;
 
 /// A scope, and what its runs need on any thread.
 pub(super) struct Job {
@@ -70,12 +69,8 @@ impl Job {
         {
             return None;
         }
-        let limits = Limits {
-            deadline: self.deadline.into(),
-            cpu: self.quick_cpu(),
-            memory: QUICK_MEMORY,
-            search: QUICK_SEARCH,
-        };
+        let limits =
+            Limits { deadline: self.deadline.into(), cpu: self.quick_cpu(), memory: QUICK_MEMORY };
         let effort = Effort::at_least(limits.cpu);
         // An update goes through its one value on this thread anyway, so that size makes no script slow.
         let own = match &shown.values[..] {
@@ -84,7 +79,7 @@ impl Job {
         };
         let allows = |bytes: usize| effort.allows(bytes.saturating_sub(own));
         Some(self.scope.run(shown, times(), (limits, &allows)))
-            .filter(|ran| !matches!(ran, Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search)))
+            .filter(|ran| !matches!(ran, Ran::Stopped(Stop::Time | Stop::Memory)))
     }
 
     fn quick_cpu(&self) -> Duration {

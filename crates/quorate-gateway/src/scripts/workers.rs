@@ -28,16 +28,14 @@ use crate::effort::thread_cpu;
 use crate::limits::{LARGE_HEAP, SMALL_HEAP, WORKERS};
 
 const MAX_CPU: Duration = Duration::from_secs(5);
-pub(super) const MAX_SEARCH: u64 = 1 << 32;
 /// A run's own charge covers a command that goes through so many bytes.
 const NARROW: usize = 256 << 10;
 
 /// A run that has started keeps the next one waiting until the gateway has had each core for so long.
 const HEAD_START: Duration = Duration::from_millis(250);
-/// How long a script waits before its trial, and the CPU time and steps of a search that it then gets.
+/// How long a script waits before its trial, and the CPU time that it then gets.
 const TRIAL_AFTER: Duration = Duration::from_millis(100);
 const TRIAL_CPU: Duration = Duration::from_millis(10);
-const TRIAL_SEARCH: u64 = 1 << 24;
 
 static CORES: LazyLock<usize> = LazyLock::new(|| available_parallelism().map_or(1, usize::from));
 static TRIALS: Semaphore = Semaphore::const_new(1);
@@ -82,7 +80,7 @@ pub(super) async fn run(
             (true, false) => (SMALL_HEAP, 1, Purpose::Script, 2 * SMALL_HEAP),
             (true, true) => (LARGE_HEAP, WORKERS / 2, Purpose::Script, 2 * LARGE_HEAP),
         };
-        let limits = Limits { deadline, cpu: MAX_CPU, memory, search: MAX_SEARCH };
+        let limits = Limits { deadline, cpu: MAX_CPU, memory };
         let workers = resources.workers.clone().acquire_many_owned(workers as u32);
         let Ok(workers) = timeout_at(last_start, workers).await else { return too_late() };
         let mut admission = pin!(timeout_at(last_start, async {
@@ -93,9 +91,9 @@ pub(super) async fn run(
             biased;
             admitted = &mut admission => admitted,
             permit = sleep(TRIAL_AFTER).then(|()| TRIALS.acquire()), if has_script => {
-                let trial = Limits { deadline, cpu: TRIAL_CPU, memory: SMALL_HEAP, search: TRIAL_SEARCH };
+                let trial = Limits { deadline, cpu: TRIAL_CPU, memory: SMALL_HEAP };
                 match spawn(trial, None, Box::new(permit)).await {
-                    Ok((Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search), _)) => admission.await,
+                    Ok((Ran::Stopped(Stop::Time | Stop::Memory), _)) => admission.await,
                     ended => return ended.unwrap_or_else(|_| (failed(), None)),
                 }
             }

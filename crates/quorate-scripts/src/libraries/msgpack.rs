@@ -3,36 +3,34 @@
 use std::io::Cursor;
 use std::rc::Rc;
 
-use mlua::{Error, Lua, LuaString, MultiValue, Result, Table, Value};
+use mlua::{Error, Lua, LuaString, Result, Table, Value};
 use rmp::encode::{self, ByteBuf};
 
 use super::decode::Builder;
-use super::{add, as_array, number};
+use super::{Many, add, as_array, number};
 use crate::meter::Meter;
 
 /// A table inside this many others is packed as nil.
 const PACKED_DEPTH: usize = 16;
-/// The most values that one call returns, as in Lua 5.1.
-const MAX_RESULTS: usize = 8000;
 
 pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>) -> Result<Table> {
     let library = lua.create_table()?;
     let own = meter.clone();
-    add(lua, (&library, "pack"), move |lua, values: MultiValue| {
-        if values.is_empty() {
+    add(lua, (&library, "pack"), move |lua, values: Many| {
+        if values.count == 0 {
             return Err(Error::runtime("MessagePack pack needs input."));
         }
         let mut out = ByteBuf::new();
-        values.iter().try_for_each(|value| pack(&own, value, PACKED_DEPTH, &mut out))?;
+        values.iter().try_for_each(|value| pack(&own, &value?, PACKED_DEPTH, &mut out))?;
         lua.create_string(out.as_slice())
     })?;
     let own = meter.clone();
     add(lua, (&library, "unpack"), move |lua, packed: LuaString| {
-        unpack((lua, &own), &packed.as_bytes(), usize::MAX, None).map(|(_, values)| values)
+        unpack((lua, &own), &packed.as_bytes(), usize::MAX, None)
     })?;
     let own = meter.clone();
-    add(lua, (&library, "unpack_one"), move |lua, (packed, offset): (LuaString, _)| {
-        unpack((lua, &own), &packed.as_bytes(), 1, offset)
+    add(lua, (&library, "unpack_one"), move |lua, (packed, offset): (LuaString, Option<f64>)| {
+        unpack((lua, &own), &packed.as_bytes(), 1, offset.or(Some(0.0)))
     })?;
     let own = meter.clone();
     add(
@@ -40,13 +38,11 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>) -> Result<Table> {
         (&library, "unpack_limit"),
         move |lua, (packed, limit, offset): (LuaString, f64, Option<f64>)| {
             // With no limit and no offset it is `unpack`.
-            let is_plain = whole(limit)? == 0 && whole(offset.unwrap_or(0.0))? == 0;
-            let limit = if is_plain { usize::MAX } else { whole(limit)? };
-            let (next, mut values) = unpack((lua, &own), &packed.as_bytes(), limit, offset)?;
-            if !is_plain {
-                values.push_front(Value::Number(next as f64));
-            }
-            Ok(values)
+            let (limit, offset) = match (whole(limit)?, offset.unwrap_or(0.0)) {
+                (0, offset) if whole(offset)? == 0 => (usize::MAX, None),
+                (limit, offset) => (limit, Some(offset)),
+            };
+            unpack((lua, &own), &packed.as_bytes(), limit, offset)
         },
     )?;
     Ok(library)
@@ -95,25 +91,22 @@ fn whole(count: f64) -> Result<usize> {
     usize::try_from(count as i64).map_err(|_| Error::runtime("an offset or a limit is negative"))
 }
 
-/// Up to `limit` values from `offset` on, after the offset of the next, or -1 if there is none.
-fn unpack(
-    run: (&Lua, &Meter),
-    packed: &[u8],
-    limit: usize,
-    offset: Option<f64>,
-) -> Result<(i64, MultiValue)> {
-    let offset = whole(offset.unwrap_or(0.0))?;
-    let rest = packed.get(offset..).ok_or(Error::runtime("the offset is past the input's end"))?;
+/// Up to `limit` values. With an `offset` they begin there, and follow the offset of the next, or -1 if there is none.
+fn unpack(run: (&Lua, &Meter), packed: &[u8], limit: usize, offset: Option<f64>) -> Result<Many> {
+    let start = whole(offset.unwrap_or(0.0))?;
+    let rest = packed.get(start..).ok_or(Error::runtime("the offset is past the input's end"))?;
     let mut decoder = rmp_serde::Deserializer::new(Cursor::new(rest));
     let builder = Builder::new(run, Value::Nil, usize::MAX);
-    let mut values = MultiValue::new();
-    loop {
-        let position = offset + decoder.position() as usize;
-        match values.len() {
-            _ if position == packed.len() => return Ok((-1, values)),
-            count if count == limit => return Ok((position as i64, values)),
-            MAX_RESULTS => return Err(Error::runtime("too many return values at once")),
-            _ => values.push_back(builder.build(&mut decoder)?),
+    let mut values = Many { count: offset.iter().count(), ..Many::new(run.0)? };
+    for _ in 0..limit {
+        if decoder.position() == rest.len() as u64 {
+            break;
         }
+        values.push(builder.build(&mut decoder)?)?;
     }
+    if offset.is_some() {
+        let next = start + decoder.position() as usize;
+        values.values.raw_set(1, if next == packed.len() { -1.0 } else { next as f64 })?;
+    }
+    Ok(values)
 }

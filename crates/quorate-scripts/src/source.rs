@@ -1,0 +1,57 @@
+//! Prepares a source for Lua's compiler.
+//!
+//! - That refuses a `[[` inside a long string or comment, which Redis allows. So those get other brackets.
+//! - It can't be interrupted, and its time grows with the square of the jumps in one statement.
+
+/// The most words that compile to a jump in a list. So many take the compiler about 0.1 s.
+const MAX_JUMPS: usize = 8192;
+const JUMPS: [&[u8]; 4] = [b"and", b"or", b"elseif", b"break"];
+
+/// Lines keep their numbers. Malformed source stays malformed, for the compiler to report.
+pub(crate) fn prepare(mut source: &[u8]) -> Result<Vec<u8>, String> {
+    let (mut out, mut jumps) = (Vec::with_capacity(source.len()), 0);
+    loop {
+        let length = match source {
+            [] if jumps <= MAX_JUMPS => return Ok(out),
+            [] => {
+                return Err(format!("a script may have {MAX_JUMPS} of and, or, elseif and break"));
+            }
+            [b'-', b'-', rest @ ..] if long_bracket(rest).is_some() => 2,
+            [b'-', b'-', ..] => run_of(source, |byte| !b"\r\n".contains(byte)),
+            [b'[', ..] => long_bracket(source).unwrap_or(1),
+            [quote @ (b'"' | b'\''), ..] => quoted(*quote, source),
+            _ => run_of(source, |byte| byte.is_ascii_alphanumeric() || *byte == b'_').max(1),
+        };
+        let token = source.split_off(..length).expect("it has so many");
+        jumps += usize::from(JUMPS.contains(&token));
+        match token {
+            [b'[', b'[', text @ .., b']', b']'] => {
+                let level = b"=".repeat(1 + memchr::memchr_iter(b'=', text).count());
+                out.extend([b"[", &level[..], b"[", text, b"]", &level, b"]"].concat());
+            }
+            _ => out.extend_from_slice(token),
+        }
+    }
+}
+
+fn run_of(source: &[u8], is_part: impl Fn(&u8) -> bool) -> usize {
+    source.iter().take_while(|byte| is_part(byte)).count()
+}
+
+/// The length of the `[==[ text ]==]` with which `source` begins, if it does.
+fn long_bracket(source: &[u8]) -> Option<usize> {
+    let level = run_of(source.strip_prefix(b"[")?, |byte| *byte == b'=');
+    let text = source[1 + level..].strip_prefix(b"[")?;
+    let close = [b"]", &source[1..1 + level], b"]"].concat();
+    let end = memchr::memmem::find(text, &close);
+    Some(end.map_or(source.len(), |end| end + 2 * close.len()))
+}
+
+/// The length of the string with which `source` begins.
+fn quoted(quote: u8, source: &[u8]) -> usize {
+    let mut at = 1;
+    while let Some(&byte) = source.get(at).filter(|byte| **byte != quote) {
+        at += 1 + usize::from(byte == b'\\');
+    }
+    source.len().min(at + 1)
+}
