@@ -19,6 +19,7 @@ A run counts only if each key's version was read before the run's time, and is s
 | Its attempt has taken a key for expired ahead of the deadline | Waits for the deadline before it reads `TIME` |
 
 The last two came from reading the code. In both, a limiter whose key expires with its window counts a call against the wrong window.
+Their tests are `a_script_finds_no_key_alive_whose_deadline_is_before_its_time` and `a_function_is_shown_the_deadline_of_a_key_that_its_attempt_takes_for_expired`.
 
 `TIME` is thus an instant between the call and its reply, and a read just after that instant can miss the script's write. To make it the write's own instant would take a saved lock before each run, and double a limiter's latency. That was listed as a bug, and is now the definition.
 

@@ -19,6 +19,8 @@ mod cache;
 mod call;
 mod run;
 mod runner;
+#[cfg(test)]
+mod tests;
 mod threads;
 mod time;
 mod workers;

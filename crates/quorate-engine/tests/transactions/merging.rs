@@ -1,5 +1,7 @@
 //! What belongs to one key holds up only the members that claim it, and starves none.
 
+use std::task::Poll;
+
 use quorate_engine::composite::{Declared, PATIENCE, Spawner};
 use quorate_engine::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -41,6 +43,20 @@ fn a_transaction_commits_while_its_keys_keep_expiring() {
     let keys = Vec::from_iter((0..600).map(|key| format!("k{key}"))).join(" ");
     world.wait(client.snapshot(world.deadline(), names("k0"))).unwrap();
     world.wait(world.set(&client, &keys, (2, None))).unwrap();
+}
+
+/// Such a transaction takes some keys for expired before they are, and a script must not then read an earlier time.
+#[test]
+fn a_function_is_shown_the_deadline_of_a_key_that_its_attempt_takes_for_expired() {
+    let (mut world, client) = with_lifetimes(0, |_| 0);
+    let deadline = world.time + SECOND;
+    world.wait(world.set(&client, "k0", (1, Some(deadline)))).unwrap();
+    world.pass(SECOND);
+    let (call, _) =
+        client.transact_revocably(world.deadline(), declare("k0"), |_, all, _, _, histories| {
+            Poll::Ready((all[0].is_none(), histories[0].script_time))
+        });
+    assert_eq!(world.wait(call).unwrap().unwrap().value, (true, Some(deadline)));
 }
 
 #[test]

@@ -1,0 +1,75 @@
+//! Runs on given contents, with no cluster.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use quorate_client::keys::Role;
+use quorate_client::{Content, History, Times};
+use quorate_protocol::time::{Now, SECOND};
+use tokio::time::Instant;
+
+use super::run::{Ran, Scope, Shown};
+use super::runner::Runner;
+use super::threads::Job;
+use super::{Form, Scripts};
+use crate::budget::{Account, Budget};
+use crate::clients::tests::of_silent_servers;
+use crate::limits::SHARED_BYTES;
+use crate::reading::Reading;
+use crate::resources::Resources;
+use crate::resp::Reply;
+use crate::transaction::Transaction;
+
+/// A runner for the arguments of an `EVAL`.
+fn runner(arguments: &[&'static str], clock: Option<Reading>) -> Runner {
+    let (clients, _servers) = of_silent_servers(Role::Writer, 1);
+    let room = Account::new(Budget::new(SHARED_BYTES)).reservation();
+    let resources = Resources::new(tokio::sync::watch::channel(clients.into()).1, &room);
+    let form = Form { by_digest: false, is_read_only: false };
+    let arguments = Vec::from_iter(arguments.iter().map(|&word| word.into()));
+    let eval = Scripts::default().parse(form, &arguments, Default::default()).unwrap();
+    let transaction = Transaction::of_script(eval).unwrap();
+    let keys = transaction.declare().unwrap();
+    let (transaction, declared) = (transaction.into(), keys.len());
+    let scope = Scope { transaction, keys, declared, pages: Default::default(), resources };
+    Runner::new(Job::new(scope, Instant::now() + Duration::from_secs(3600)), clock, None)
+}
+
+#[tokio::test]
+async fn a_slow_script_does_not_run_on_its_callers_thread() {
+    for (source, is_quick) in [
+        ("return 1", true),
+        ("for i = 1, 1e6 do end return 1", false),
+        ("return #string.rep('x', 2e6) / 2e6", false),
+        ("return #string.rep('x', 2e7) / 2e7", false),
+        ("return string.find(string.rep('x', 2e3), 'x*y') or 1", false),
+    ] {
+        let mut runner = runner(&[source, "0"], None);
+        let shown = || Shown { values: Vec::new(), histories: Vec::new() };
+        assert_eq!(runner.try_now(shown()).is_some(), is_quick, "{source}");
+        let ran = poll_fn(|context| runner.poll(context, shown())).await;
+        assert!(matches!(ran, Ran::Done(it, _) if *it == Reply::Integer(1)), "{source}");
+    }
+}
+
+/// The key was alive when it was read.
+#[tokio::test]
+async fn a_script_finds_no_key_alive_whose_deadline_is_before_its_time() {
+    let now = Now::read().wall;
+    let clock = Reading { times: Times { earlier: now - SECOND, later: now }, at: Instant::now() };
+    for (source, deadline, counts) in [
+        ("redis.call('time') return redis.call('incr', KEYS[1])", now, false),
+        ("redis.call('get', KEYS[1]) return redis.call('time')", now, false),
+        ("redis.call('time') return redis.call('incr', KEYS[1])", now + 3600 * SECOND, true),
+        ("return redis.call('incr', KEYS[1])", now, true),
+    ] {
+        let value = Content { deadline: Some(deadline), ..Content::string("1".into()) };
+        let history = History { written_at: None, script_time: None };
+        let shown = || Shown { values: vec![Some(value.clone())], histories: vec![history] };
+        let mut runner = runner(&[source, "1", "k"], Some(clock));
+        match poll_fn(|context| runner.poll(context, shown())).await {
+            Ran::InDoubt(doubted, None) => assert_eq!((doubted, counts), (deadline, false)),
+            ran => assert!(counts && matches!(ran, Ran::Done(..)), "{source}"),
+        }
+    }
+}
