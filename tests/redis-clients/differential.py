@@ -25,6 +25,7 @@ OTHERS = (
     b"CLIENT SETNAME a,CLIENT SETNAME \n,CLIENT SETNAME,CLIENT SETINFO lib-ver 1,"
     b"CLIENT SETINFO z 1,CONFIG GET,CONFIG GET sav?,COMMAND INFO z,GET,GET a b,MGET,"
     b"DEL,EXISTS,SET a,INCR a b,INCRBY a,DECRBY a 1 2,MSET a,MSET a b c,UNWATCH,WATCH,TTL,"
+    b"BLPOP a,BLPOP a -1,BRPOP a b x,BZPOPMIN a 1e300,BLMOVE a b UP LEFT 0,BLMPOP 0 0 a LEFT,"
     b"SETEX a 1,GETEX a EX,GETEX a PERSIST z,EXPIRE a"
 ).split(b",")
 IN_TRANSACTIONS = b"PING,ECHO a,GET,SET a,MSET a b c,UNWATCH".split(b",")
@@ -120,6 +121,18 @@ def comparable(name: bytes, reply: Reply) -> Reply:
     return Reply(head, sorted(items)) if name in families.UNORDERED else reply
 
 
+def has_same_scores(our: Reply, their: Reply) -> bool:
+    """Valkey can spell a double with 17 digits where other digits, or fewer, are as right."""
+    if our.items and our.head == their.head:
+        return all(map(has_same_scores, our.items, their.items))
+    texts = [
+        it.head.removesuffix(b"\r\n").split(b"\n")[-1].removeprefix(b",") for it in (our, their)
+    ]
+    digits = texts[1].split(b"e")[0].replace(b".", b"").strip(b"-0")
+    is_long = digits.isdigit() and len(digits) == 17 and our.head[0] == their.head[0]
+    return our == their or (is_long and float(texts[0]) == float(texts[1]))
+
+
 def results(pipeline: list[list[bytes]], replies: list[Reply]) -> list[tuple[list[bytes], Reply]]:
     """Each command with its reply. Those that were queued come again with their parts of EXEC's."""
     found: list[tuple[list[bytes], Reply]] = []
@@ -180,7 +193,8 @@ def compare(chance: random.Random, paths: list[str], is_named: bool, untried: se
             pipeline = [[name.upper(), *arguments] for name, *arguments in pipeline]
         ours, theirs = (results(pipeline, it.ask([hello, *pipeline])[1:]) for it in servers)
         for (words, our), (_, their) in zip(ours, theirs, strict=True):
-            if our != their:
+            is_sorted_set = words[0].upper().startswith((b"Z", b"BZ"))
+            if our != their and not (is_sorted_set and has_same_scores(our, their)):
                 sys.exit(f"{words}: the gateway said {our!r}, and Valkey {their!r}")
             if not our.head.startswith((b"-", b"+QUEUED")):
                 untried.discard(words[0].upper())

@@ -53,6 +53,10 @@ LPOS $l $m {RANK $i} {COUNT $n} {MAXLEN $n}
 LMOVE $l $l LEFT|right left|RIGHT
 RPOPLPUSH $l $l
 LMPOP 2 $l $l LEFT|RIGHT {COUNT $n}
+BLPOP|BRPOP $l {$l} 0.001
+BLMOVE $l $l LEFT|right left|RIGHT 0.001
+BRPOPLPUSH $l $l 0.001
+BLMPOP 0.001 2 $l $l LEFT|RIGHT {COUNT $n}
 +SADD $s $m {$m} {$m} {$m}
 SREM|SMISMEMBER $s $m {$m}
 SISMEMBER $s $m
@@ -82,6 +86,8 @@ ZRANGESTORE $z $z $i $i {REV}
 ZRANGESTORE $z $z $bound $bound BYSCORE {REV} {LIMIT $i $i}
 ZPOPMIN|ZPOPMAX $z {$n}
 ZMPOP 2 $z $z MIN|max {COUNT $n}
+BZPOPMIN|BZPOPMAX $z {$z} 0.001
+BZMPOP 0.001 2 $z $z MIN|max {COUNT $n}
 ZRANDMEMBER $z {$i} {WITHSCORES}
 ZSCAN $z 0 {MATCH $pattern} COUNT 1000 {NOSCORES}
 ZUNION|ZINTER 2 $zs $zs {WEIGHTS $score $score} {AGGREGATE SUM|MIN|MAX} {WITHSCORES}
@@ -140,11 +146,11 @@ def commands(chance: random.Random) -> list[list[bytes]]:
     words = [chance.choice(word.split(b"|")) for word in chosen.split()]
     words = [chance.choice(WORDS.get(word, [word])) for word in words]
     # Ranges of names are defined only among equal scores, and Valkey has more databases
-    # and later deadlines.
+    # and later deadlines. A blocking pop would take a number for its timeout.
     if (
         chance.random() < 0.15
         and not form.startswith(b"ZADD lex")
-        and not re.search(rb"DB|EXAT|EXPIRE", form)
+        and not re.search(rb"DB|EXAT|EXPIRE|0\.001", form)
     ):
         place, junk = chance.randint(2, len(words)), chance.choice(JUNK)
         words[place : place + chance.randrange(2)] = [junk] * chance.randrange(2)

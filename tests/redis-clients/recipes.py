@@ -16,8 +16,9 @@ BAD_NUMBERS += [str(2**63 - 1)]
 
 
 def run(page: str) -> dict[str, Any]:
-    """Runs the page's Python example, and gives the names that it has defined."""
-    program = (ROOT / page).read_text().split("```python\n")[1].split("```")[0]
+    """Runs the page's Python examples, and gives the names that it has defined."""
+    blocks = (ROOT / page).read_text().split("```python\n")[1:]
+    program = "".join(block.split("```")[0] for block in blocks)
     names: dict[str, Any] = {}
     with contextlib.redirect_stdout(io.StringIO()):
         exec(program.replace("port=6380", f'host="127.0.0.1", port={PORT}'), names)  # noqa: S102
@@ -87,6 +88,17 @@ class Wallet(Readme):
             self.store.set(f"history/{user}", "none")
             self.assert_refused("25")
             self.store.delete(f"history/{user}")
+
+    def test_the_outbox_gives_each_payment_once_and_again_after_a_crash(self) -> None:
+        self.fund("100", "0")
+        for order, amount in [(1, 25), (1, 25), (2, 500), (3, 5)]:
+            self.names["pay"](self.payer, self.payee, order, amount, "outbox/new")
+        with self.assertRaises(ZeroDivisionError):
+            self.names["deliver"]("first", lambda _: 1 / 0)
+        sent: list[dict[str, str]] = []
+        for worker in ["second", "first", "first"]:
+            self.names["deliver"](worker, sent.append)
+        self.assertEqual([event["amount"] for event in sent], ["5", "25"])
 
     def test_a_name_with_a_slash_reaches_no_other_order(self) -> None:
         self.fund("100", "0")

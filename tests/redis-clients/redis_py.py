@@ -66,8 +66,8 @@ class Defaults(unittest.TestCase):
         self.assertEqual(pipeline.execute(), [step // 100 + 1 for step in range(10_000)])
 
     def test_what_is_refused_writes_nothing(self) -> None:
-        with self.assertRaisesRegex(redis.ResponseError, "unknown command 'BLPOP'"):
-            self.client.pipeline().set(self.key, "1").blpop([self.key]).execute()
+        with self.assertRaisesRegex(redis.ResponseError, "unknown command 'XLEN'"):
+            self.client.pipeline().set(self.key, "1").xlen(self.key).execute()
         self.assertIsNone(self.client.get(self.key))
 
     def test_transaction(self) -> None:

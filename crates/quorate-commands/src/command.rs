@@ -29,11 +29,11 @@ pub(crate) const STORE: u16 = 1;
 /// It may change its other keys.
 pub(crate) const COPY: u16 = 2;
 pub(crate) const WRITE: u16 = STORE | COPY;
-/// It has one key, and its reply may be as large as a value.
+/// With one key, its reply may be as large as a value.
 pub(crate) const VALUE: u16 = 4;
 /// It has several keys, and needs the time.
 pub(crate) const TIME: u16 = 8;
-/// It has one key, which it takes for a list.
+/// With one key, it takes that for a list.
 pub(crate) const LIST: u16 = 16;
 /// It goes through every member of its sources.
 pub(crate) const COMBINE: u16 = 32;
@@ -56,6 +56,8 @@ pub enum Keys {
     Two,
     /// All of them.
     All,
+    /// All but the last.
+    AllButLast,
     /// Every other one, from the first.
     Pairs,
     /// An argument says how many there are.
@@ -165,6 +167,7 @@ impl Spec {
             Keys::One => arguments[..1].into(),
             Keys::Two => arguments[..2].into(),
             Keys::All => arguments.into(),
+            Keys::AllButLast => arguments[..arguments.len() - 1].into(),
             Keys::Movable(find) => find(self.name, arguments)?.into(),
             Keys::Pairs => arguments.iter().step_by(2).cloned().collect(),
         })
@@ -183,6 +186,10 @@ impl Spec {
             Handler::Action(parse) => Effect::Each(parse(&arguments[1..])?, Gather::Only),
             Handler::Each(action, gather) => Effect::Each(action(), *gather),
             Handler::One(_) => Effect::Each(Action::Invoke(invocation()), Gather::Only),
+            // An update of its one key costs less than a transaction.
+            Handler::Joint(_) if matches!((self.keys, keys.len()), (Keys::AllButLast, 1)) => {
+                Effect::Each(Action::Invoke(invocation()), Gather::Only)
+            }
             Handler::Joint(_) => Effect::Joint(invocation()),
         };
         Ok(Command { keys, effect })
@@ -287,7 +294,7 @@ impl Invocation {
                 let searched = sources.len() * sources.clone().next().unwrap_or(0);
                 SEARCH_COST * searched.min(sources.sum())
             }
-            "lpos" | "lrem" | "linsert" | "lrange" | "lpop" | "rpop" | "lmpop" => {
+            "lpos" | "lrem" | "linsert" | "lrange" | "lpop" | "rpop" | "lmpop" | "blmpop" => {
                 cells.map(Cell::paged_size).sum()
             }
             "lcs" => sizes.clone().product::<usize>().min(lcs::MAX_PRODUCT),

@@ -6,7 +6,8 @@ use bytes::Bytes;
 
 use crate::command::{Cells, LIST, Outcome, SEARCH, Spec, VALUE, WRITE};
 use crate::members::{self, MAX_ENTRIES, check_reply, is_last, mirror, name, positions};
-use crate::table::{COUNTED, joint, one};
+use crate::pops::{from_first_present, timeout};
+use crate::table::{COUNTED, TIMED_AND_COUNTED, joint, one};
 use crate::words::{at_least, count, number, symmetric};
 use crate::{Cell, Invocation, Keys, List, Reply, is};
 
@@ -33,6 +34,11 @@ pub(crate) static SPECS: &[Spec] = &[
     joint("lmove", 5, WRITE, Keys::Two, |cells, it| shift(cells, is_last(&it[2], ENDS)?, is_last(&it[3], ENDS)?)),
     joint("rpoplpush", 3, WRITE, Keys::Two, |cells, _| shift(cells, RIGHT, LEFT)),
     joint("lmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, ENDS, take)),
+    joint("blpop", -3, LIST | WRITE | VALUE, Keys::AllButLast, |cells, it| from_first_present(cells, it, |cell| take(cell, (LEFT, 1)))),
+    joint("brpop", -3, LIST | WRITE | VALUE, Keys::AllButLast, |cells, it| from_first_present(cells, it, |cell| take(cell, (RIGHT, 1)))),
+    joint("blmove", 6, WRITE, Keys::Two, blocking_shift),
+    joint("brpoplpush", 4, WRITE, Keys::Two, |cells, it| timeout(&it[2]).and_then(|_| shift(cells, RIGHT, LEFT))),
+    joint("blmpop", -5, WRITE, TIMED_AND_COUNTED, |cells, it| timeout(&it[0]).and_then(|_| members::pop_first_present(cells, &it[1..], ENDS, take))),
 ];
 
 fn push(cell: &mut Cell, is_last: bool, elements: &[Bytes]) -> Outcome {
@@ -196,6 +202,12 @@ fn find(cell: &mut Cell, arguments: &Invocation) -> Outcome {
         Some(_) => Reply::Array(found.collect()),
         None => found.next().unwrap_or(Reply::Null),
     })
+}
+
+fn blocking_shift(cells: &mut Cells, arguments: &Invocation) -> Outcome {
+    let (from_last, to_last) = (is_last(&arguments[2], ENDS)?, is_last(&arguments[3], ENDS)?);
+    timeout(&arguments[4])?;
+    shift(cells, from_last, to_last)
 }
 
 /// Moves an element from the first key to the second.

@@ -14,6 +14,9 @@ pub(crate) const READ: u16 = 0;
 /// The keys of `LMPOP` and `ZMPOP`.
 pub(crate) const COUNTED: Keys =
     Keys::Movable(|_, arguments| counted_keys(arguments)?.ok_or_else(Reply::syntax_error));
+/// Those of `BLMPOP` and `BZMPOP`, which have a timeout first.
+pub(crate) const TIMED_AND_COUNTED: Keys =
+    Keys::Movable(|_, arguments| counted_keys(&arguments[1..])?.ok_or_else(Reply::syntax_error));
 const LONGEST_NAME: usize = 32;
 
 pub(crate) const fn action(

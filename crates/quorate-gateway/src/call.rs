@@ -190,7 +190,11 @@ pub(crate) async fn run_transaction(
         return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
     };
     let deadlines = (deadline, latest(deadline));
-    if transaction.scripts().next().is_some() {
+    if let Some((sources, reply)) = transaction.pop_of_nothing()
+        && are_absent(sources, &transaction, resources, deadline).await?
+    {
+        return Ok(Done::Reply(reply));
+    } else if transaction.scripts().next().is_some() {
         return scripts::run((transaction, keys), resources, deadlines, fits).await;
     }
     let fits = Arc::new(Mutex::new(fits));
@@ -208,6 +212,26 @@ pub(crate) async fn run_transaction(
             Box::pin(scripts::run((transaction, keys), resources, deadlines, Box::new(fits))).await
         }
     }
+}
+
+/// Whether a pop's sources were all absent at one instant. The pop then takes effect at that instant, as a read
+/// does, and need not lock its keys by writing them.
+async fn are_absent(
+    sources: Vec<Declared>,
+    transaction: &Transaction,
+    resources: &Resources,
+    deadline: Instant,
+) -> Result<bool, Failure> {
+    let look = |_: &mut Context,
+                contents: &mut [Option<Content>],
+                _: &mut [_],
+                _: &mut [_],
+                _: &mut [_]| { Poll::Ready(contents.iter().all(Option::is_none)) };
+    let (pager, keys) =
+        (Pager::new(&resources.client_until(deadline)), (sources, transaction.max_held()));
+    let seen =
+        transact((resources, pager), (transaction.judge(), false), keys, latest(deadline), look);
+    Ok(seen.await.map_err(|it| Failure { outcome_unknown: false, ..it })? == Some(true))
 }
 
 /// Runs a transaction that has no script on the client's thread.
@@ -247,6 +271,12 @@ async fn run_quickly(
 /// The result of a run, which a guest's origin is shown before the commit.
 pub(crate) trait Proposed {
     fn replies(&self) -> Vec<Outcome>;
+}
+
+impl Proposed for bool {
+    fn replies(&self) -> Vec<Outcome> {
+        Vec::new()
+    }
 }
 
 impl Proposed for Result<Result<Reply, Halt>, Failure> {

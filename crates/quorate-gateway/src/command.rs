@@ -104,8 +104,7 @@ pub(crate) fn find(name: &[u8]) -> Option<usize> {
 }
 
 /// The families of commands that programs often expect beside those on collections.
-const LEFT_OUT: [(&str, &str); 4] = [
-    ("commands that block", "blpop brpop blmove brpoplpush blmpop bzpopmin bzpopmax bzmpop"),
+const LEFT_OUT: [(&str, &str); 3] = [
     (
         "streams",
         "xadd xread xreadgroup xgroup xrange xrevrange xlen xack xdel xtrim xinfo xpending",

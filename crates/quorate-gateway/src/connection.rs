@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::Strangers;
+use crate::blocking::{self, Lookout};
 use crate::budget::{Account, Budget};
 use crate::command::Work;
 use crate::deadlines::{Arrival, Deadlines};
@@ -58,6 +59,7 @@ pub(crate) struct Shared<S> {
     pub(crate) scripts: Arc<Scripts>,
     pub(crate) strangers: Strangers,
     pub(crate) listings: Arc<Listings>,
+    pub(crate) lookout: Arc<Lookout>,
     pub(crate) metrics: Arc<Metrics>,
     /// Once cancelled, connections answer the commands that they have taken, and close.
     pub(crate) stopping: CancellationToken,
@@ -197,7 +199,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         self.waits.end_turn(turn, left);
         match intake {
             Intake::Ended if sent && self.pipeline.is_empty() => return Poll::Ready(Ok(())),
-            Intake::Drained => self.pipeline.drained(arrival, sent, mid_request),
+            // A blocking pop is owed a reply too, so it must not pass an earlier write's failure.
+            Intake::Drained => {
+                self.pipeline.drained(arrival, sent && self.session.pop.is_none(), mid_request)
+            }
             Intake::Full if !self.is_full() => cx.waker().wake_by_ref(),
             Intake::TurnOver => cx.waker().wake_by_ref(),
             _ => {}
@@ -237,6 +242,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
         }
         self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival);
+        let (lookout, store) = (&self.shared.lookout, &self.shared.store);
+        if blocking::advance(cx, (&mut self.session, &mut self.pipeline), (lookout, store)) {
+            cx.waker().wake_by_ref();
+        }
         let encoded = self.output.len();
         if self.output.poll_send(cx, &mut self.socket)?.is_ready() && self.pipeline.is_empty() {
             self.pipeline.stop_refusing();
@@ -268,6 +277,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             ANONYMOUS_BYTES
         };
         self.pipeline.is_full(limit, self.output.len())
+            || self.session.pop.is_some() && !self.pipeline.is_refusing()
     }
 
     fn peer_sent(&mut self, bytes: usize) {

@@ -92,6 +92,7 @@ fn entry(command: &Command) -> Reply {
                 Keys::Two => [1, 2, 1],
                 Keys::Movable(_) => [0, 0, 0],
                 Keys::All => [1, -1, 1],
+                Keys::AllButLast => [1, -2, 1],
                 Keys::Pairs => [1, -1, 2],
             };
             (keys, Some(spec.is_read()))

@@ -25,8 +25,9 @@ pub(crate) fn info(session: &Session, arguments: &[Bytes]) -> Reply {
         metrics.started.elapsed().as_secs(),
     );
     let clients = format!(
-        "connected_clients:{}\r\nblocked_clients:0\r\nmaxclients:{MAX_CONNECTIONS}",
-        metrics.connections.get()
+        "connected_clients:{}\r\nblocked_clients:{}\r\nmaxclients:{MAX_CONNECTIONS}",
+        metrics.connections.get(),
+        metrics.waiting_pops.get()
     );
     let used = resident_bytes().map(|it| format!("used_memory:{it}\r\nused_memory_rss:{it}\r\n"));
     let memory = used.unwrap_or_default() + "maxmemory:0\r\nmaxmemory_policy:noeviction";

@@ -7,7 +7,8 @@
 //! `clients`, unless `forward` hands them to another gateway, where a write is a `guest`.
 //!
 //! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
-//! `users` says who may do what. `order` keeps a write that was given up from taking effect after another connection's later one.
+//! `blocking` repeats a pop until it finds an element, and `users` says who may do what.
+//! `order` keeps a write that was given up from taking effect after another connection's later one.
 //!
 //! | What is bounded | By |
 //! |---|---|
@@ -23,6 +24,7 @@ mod admission;
 mod alarm;
 mod args;
 mod batch;
+mod blocking;
 mod budget;
 mod call;
 mod clients;

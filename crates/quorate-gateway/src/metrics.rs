@@ -26,6 +26,7 @@ pub(crate) struct Metrics {
     family: Family<Label, Histogram>,
     errors: Family<Label, Counter>,
     pub(crate) connections: Gauge,
+    pub(crate) waiting_pops: Gauge,
     pub(crate) accepted_connections: Counter,
     pub(crate) refused_connections: Counter,
     pub(crate) started: Instant,
@@ -46,6 +47,7 @@ impl Metrics {
                 .collect(),
             errors: Family::default(),
             connections: Gauge::default(),
+            waiting_pops: Gauge::default(),
             accepted_connections: Counter::default(),
             refused_connections: Counter::default(),
             started: Instant::now(),
@@ -59,6 +61,8 @@ impl Metrics {
         registry.register_with_unit("command_duration", help, Unit::Seconds, latencies);
         registry.register("errors", "Error replies", metrics.errors.clone());
         registry.register("connections", "Open connections", metrics.connections.clone());
+        let help = "Blocking pops that wait for an element";
+        registry.register("waiting_pops", help, metrics.waiting_pops.clone());
         let help = "Connections closed at once, because too many were open";
         registry.register("refused_connections", help, metrics.refused_connections.clone());
         metrics

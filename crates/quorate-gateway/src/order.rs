@@ -101,6 +101,7 @@ impl Caller {
             self.sender.is_killed() || is_overdue && self.sender.leaving.is_cancelled();
         let write = self.sender.write(received);
         !is_dropped
+            && !self.sender.lacks_peer()
             && !self.sender.all.may_outlast_cutoffs(received)
             && !cutoffs.end(&Write { is_given_up: write.is_given_up || is_overdue, ..write })
     }

@@ -46,6 +46,18 @@ pub(crate) struct Pipeline<S: Store> {
     refusals: Option<u64>,
     /// Whether a reply could not be given. All later ones are left out too, and the connection closes.
     is_cut: bool,
+    pub(crate) last_try: Try,
+}
+
+/// What has become of a [try](crate::blocking) of a blocking pop, which is the pipeline's only command.
+#[derive(Default, PartialEq, Eq)]
+pub(crate) enum Try {
+    #[default]
+    None,
+    /// It is running, or has been answered.
+    Begun,
+    /// Its reply has been left out.
+    FoundNothing,
 }
 
 struct Slot {
@@ -87,6 +99,7 @@ impl<S: Store> Pipeline<S> {
             request_bytes: 0,
             refusals: None,
             is_cut: false,
+            last_try: Try::None,
         }
     }
 
@@ -312,6 +325,11 @@ impl<S: Store> Pipeline<S> {
         {
             let slot = self.slots.pop_front().expect("it is the first");
             self.request_bytes -= slot.bytes;
+            if self.last_try == Try::Begun && matches!(outcome, Ok(Reply::Null | Reply::NullArray))
+            {
+                self.last_try = Try::FoundNothing;
+                continue;
+            }
             metrics.record(slot.command, &outcome, now.read - slot.began);
             // The connection ends with no reply, as it would in a crash.
             let is_unresolved =

@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::admission::{Strangers, max_connections};
+use crate::blocking::Lookout;
 use crate::budget::Budget;
 use crate::clients::{Clients, Current, until_one_stops};
 use crate::connection::{self, Accepted, Shared};
@@ -110,6 +111,7 @@ async fn serve(
     let arrivals =
         Arrivals::new(limit, || Now::read().wall, move || current.borrow().annotation_life());
     let homes = Homes::new(forwarding, &mut registry);
+    let metrics = Metrics::new(&mut registry);
     let shared = Arc::new(Shared {
         store: Origin::start(homes.clone(), &args.peers, &mut registry),
         timeout: limit,
@@ -121,7 +123,8 @@ async fn serve(
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         listings: Listings::new(args.allow_flush).into(),
-        metrics: Metrics::new(&mut registry).into(),
+        lookout: Lookout::new(metrics.waiting_pops.clone()),
+        metrics: metrics.into(),
         stopping,
     });
     shared.users.register(&mut registry);

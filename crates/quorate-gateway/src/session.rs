@@ -8,6 +8,7 @@ use bytes::Bytes;
 use quorate_commands::{Effect, too_distant};
 
 use crate::action::Action;
+use crate::blocking::pop::Pop;
 use crate::call::Call;
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys, is};
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
@@ -52,6 +53,8 @@ pub(crate) struct Session {
     wants_other_database: bool,
     /// Whether the peer has asked to be told when the values that it caches change.
     wants_tracking: bool,
+    /// The blocking pop that it has yet to answer. No later request is interpreted meanwhile.
+    pub(crate) pop: Option<Box<Pop>>,
     pub(crate) authenticated: bool,
     pub(crate) protocol: Protocol,
     pub(crate) library: Library,
@@ -88,13 +91,14 @@ impl Session {
             may_be_stranded: false,
             wants_other_database: false,
             wants_tracking: false,
+            pop: None,
             protocol: Protocol::default(),
             library: Library::default(),
             ended: false,
         }
     }
 
-    /// Interprets a request of one word or more. Returns `None` if it deserves no reply.
+    /// Interprets a request of one word or more. Returns `None` if it deserves no reply, or is a blocking pop.
     pub(crate) fn interpret<'a>(&mut self, words: &'a [Bytes]) -> Option<Plan<'a>> {
         let (name, arguments) = words.split_first()?;
         self.note_intent(name, arguments);
@@ -111,7 +115,7 @@ impl Session {
                 Err(self.refuse(self.library.unsupported(self.protocol, command::unknown(name))))
             }
         };
-        Some(Plan { command, work })
+        self.pop.is_none().then_some(Plan { command, work })
     }
 
     /// Passes over a request that is refused unread, but keeps what it means for later ones.
@@ -139,9 +143,9 @@ impl Session {
         self.is_spoiled |= is(name, "watch");
     }
 
-    /// The memory that its unfinished transaction takes.
+    /// The memory that its unfinished transaction and its blocking pop take.
     pub(crate) fn bytes(&self) -> usize {
-        self.transaction.memory()
+        self.transaction.memory() + self.pop.as_ref().map_or(0, |pop| pop.bytes)
     }
 
     /// Notes a request that would change what later ones mean, for whatever reason it is refused.
@@ -179,6 +183,20 @@ impl Session {
                 Err(error) => self.refuse(error),
             });
         }
+        if let Handler::Data(spec) = command.handler {
+            self.pop = Pop::of(spec, arguments)?;
+        }
+        if self.pop.is_some() { Err(Reply::Null) } else { self.work(command, arguments) }
+    }
+
+    /// One try of its blocking pop, whose user may have lost its rights while it waited.
+    pub(crate) fn try_pop<'a>(
+        &mut self,
+        command: usize,
+        arguments: &'a [Bytes],
+    ) -> Result<Work<'a>, Reply> {
+        let (command, login) = (&COMMANDS[command], self.login.as_mut().expect("it was admitted"));
+        login.check(command.name.as_bytes(), arguments).map_err(Reply::Error)?;
         self.work(command, arguments)
     }
 

@@ -123,7 +123,8 @@ impl Failure {
             (true, cause) => {
                 format!("UNKNOWN {cause}; to learn the outcome, send SETTLE with the key")
             }
-            (false, cause) if cause.starts_with(NOPERM) => cause.to_string(),
+            // A wave that has run out of time gives its one failure to all of its commands.
+            (false, cause) if cause.starts_with(NOPERM) && !self.is_timeout => cause.to_string(),
             (false, cause) => format!("NOTAPPLIED {cause}"),
         })
     }

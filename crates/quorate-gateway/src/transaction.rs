@@ -69,6 +69,8 @@ pub(crate) struct Transaction {
     /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any
     /// error or lost connection for a transaction that did not run.
     pub(crate) must_resolve: bool,
+    /// Whether it is a pop whose source has just been seen to have an element.
+    pub(crate) has_looked: bool,
     /// Present once it has started.
     pub(crate) order: Option<(Judge, Received)>,
     /// Present if it runs as a barrier, and so may use keys that it has not declared.
@@ -220,6 +222,18 @@ impl Transaction {
             && !self.has_exec
             && !self.must_resolve
             && self.carried.is_empty()
+    }
+
+    /// If it is one pop that may well find nothing: its sources, and its reply if those are all absent.
+    pub(crate) fn pop_of_nothing(&self) -> Option<(Vec<Declared>, Reply)> {
+        let [Command::Data(places, effect)] = &self.commands[..] else { return None };
+        let is_alone = self.is_bare && !self.is_combined() && !self.has_looked;
+        let (sources, reply) = is_alone.then(|| effect.pop_of_nothing(places.len())).flatten()?;
+        // Keys have their places in the order of their first mention.
+        let keys = self.keys[..=*places[..sources].iter().max()?].iter();
+        let read =
+            |key: &Key| Declared { name: key.name.to_vec(), may_write: false, required: None };
+        Some((keys.map(read).collect(), reply))
     }
 
     pub(crate) fn judge(&self) -> &Judge {

@@ -197,12 +197,17 @@ impl Login {
         &self.rights
     }
 
-    /// Counts a command, and checks it by the newest rights. See [`Rights::check`].
+    /// Counts a command, and [checks](Self::check) it.
     pub(crate) fn admit(&mut self, name: &[u8], arguments: &[Bytes]) -> Result<(), String> {
+        self.user.commands.inc();
+        self.check(name, arguments)
+    }
+
+    /// [`Rights::check`], by the newest rights.
+    pub(crate) fn check(&mut self, name: &[u8], arguments: &[Bytes]) -> Result<(), String> {
         if self.newest.has_changed().unwrap_or(false) {
             self.rights = self.newest.borrow_and_update().clone();
         }
-        self.user.commands.inc();
         self.rights.check(name, arguments).inspect_err(|_| self.count_refusal())
     }
 

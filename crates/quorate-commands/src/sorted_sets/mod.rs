@@ -10,10 +10,11 @@ use quorate_engine::envelope::Kind::SortedSet;
 use self::combine::{Operation, SOURCES, TARGET_AND_SOURCES};
 use self::ranges::By;
 use crate::collection::{Collection, Entry, Score, TooLarge};
-use crate::command::{COMBINE, INTERSECT, Outcome, STORE, SUBTRACT, Spec, VALUE, WRITE};
+use crate::command::{COMBINE, Cells, INTERSECT, Outcome, STORE, SUBTRACT, Spec, VALUE, WRITE};
 use crate::floats::double;
 use crate::members::{self, with_score};
-use crate::table::{COUNTED, READ, joint, one};
+use crate::pops::{from_first_present, timeout};
+use crate::table::{COUNTED, READ, TIMED_AND_COUNTED, joint, one};
 use crate::words::count;
 use crate::{Cell, Invocation, Keys, Reply, is};
 
@@ -43,7 +44,10 @@ pub(crate) static SPECS: &[Spec] = &[
     one("zrandmember", -2, VALUE, |cell, it| members::random(cell, SortedSet, it)),
     one("zscan", -3, VALUE, |cell, it| members::scan(cell, SortedSet, it)),
     joint("zrangestore", -5, STORE, Keys::Two, ranges::store),
-    joint("zmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, ["min", "max"], |cell, end| members::pop(cell, SortedSet, end, nested))),
+    joint("zmpop", -4, WRITE, COUNTED, |cells, it| pop_several(cells, it)),
+    joint("bzmpop", -5, WRITE, TIMED_AND_COUNTED, |cells, it| timeout(&it[0]).and_then(|_| pop_several(cells, &it[1..]))),
+    joint("bzpopmin", -3, WRITE | VALUE, Keys::AllButLast, |cells, it| blocking_pop(cells, it, false)),
+    joint("bzpopmax", -3, WRITE | VALUE, Keys::AllButLast, |cells, it| blocking_pop(cells, it, true)),
     joint("zunion", -3, COMBINE, SOURCES, |cells, it| combine::show(cells, it, Operation::Union)),
     joint("zinter", -3, INTERSECT, SOURCES, |cells, it| combine::show(cells, it, Operation::Intersection)),
     joint("zdiff", -3, SUBTRACT, SOURCES, |cells, it| combine::show(cells, it, Operation::Difference)),
@@ -107,6 +111,18 @@ fn pop(cell: &mut Cell, arguments: &[Bytes], is_last: bool) -> Outcome {
         }
         _ => Err(Reply::syntax_error()),
     }
+}
+
+fn pop_several(cells: &mut Cells, arguments: &[Bytes]) -> Outcome {
+    let pop = |cell: &mut Cell, end| members::pop(cell, SortedSet, end, nested);
+    members::pop_first_present(cells, arguments, ["min", "max"], pop)
+}
+
+fn blocking_pop(cells: &mut Cells, arguments: &[Bytes], is_last: bool) -> Outcome {
+    from_first_present(cells, arguments, |cell| {
+        let popped = members::pop(cell, SortedSet, (is_last, 1), with_score)?;
+        Ok(popped.into_iter().flat_map(<[Reply; 2]>::from).collect())
+    })
 }
 
 /// The options of `ZADD`.

@@ -91,6 +91,7 @@ impl Arrivals {
             is_read: false.into(),
             may_hide_close: false.into(),
             is_killed: false.into(),
+            requires_peer: false.into(),
             leaving: stopping.child_token(),
             stopping,
         });
@@ -161,6 +162,7 @@ pub(crate) struct Sender {
     /// Whether a pause has left it more input than it takes at once.
     may_hide_close: AtomicBool,
     is_killed: AtomicBool,
+    requires_peer: AtomicBool,
     /// Cancelled once it has been killed, or the gateway is stopping.
     pub(crate) stopping: CancellationToken,
     /// Cancelled then too, or once the peer has closed. Nothing should wait past its timeout after that.
@@ -201,6 +203,15 @@ impl Sender {
 
     pub(crate) fn is_killed(&self) -> bool {
         self.is_killed.load(SeqCst)
+    }
+
+    /// While that is on, no write is applied once the peer has closed, since only its reply would have the element.
+    pub(crate) fn require_peer(&self, is_on: bool) {
+        self.requires_peer.store(is_on, SeqCst);
+    }
+
+    pub(super) fn lacks_peer(&self) -> bool {
+        self.requires_peer.load(SeqCst) && self.has_ended()
     }
 
     pub(crate) fn has_ended(&self) -> bool {

@@ -59,7 +59,7 @@ async fn a_member_that_was_given_up_is_not_added_after_its_removal() {
 #[apply(both_modes)]
 async fn a_family_that_is_left_out_is_named() {
     let mut peer = Gateway::new().connect();
-    for (command, family) in [("blpop", "block"), ("XADD", "streams"), ("PUBLISH", "publishing")] {
+    for (command, family) in [("XADD", "streams"), ("PUBLISH", "publishing")] {
         let reply = peer.ask(&format!("{command} k 0")).await;
         assert!(reply.contains(&format!("unknown command '{command}'")) && reply.contains(family));
     }

@@ -110,12 +110,12 @@ async fn nothing_inside_a_refused_transaction_runs() {
     let too_many = format!("DEL{}", crate::tests::each("", 8193).replace('\n', ""));
     let too_long = format!("*2|$3|GET|$1048577|{}", "k".repeat(1_048_577));
     for refused in
-        ["MULTI", "WATCH k", "SETTLE k", "ERASE k", "BLPOP k 0", "GET", &too_many, &too_long]
+        ["MULTI", "WATCH k", "SETTLE k", "ERASE k", "XLEN a", "GET", &too_many, &too_long]
     {
         let replies = peer.ask(&format!("MULTI|SET k 1|{refused}|EXEC|MULTI|DEL k|DISCARD")).await;
         let codes: Vec<_> =
             replies.split_terminator('|').filter_map(|r| r.split(' ').next()).collect();
-        let code = if refused == "BLPOP k 0" { "-UNSUPPORTED" } else { "-ERR" };
+        let code = if refused == "XLEN a" { "-UNSUPPORTED" } else { "-ERR" };
         assert_eq!(codes.join(" "), format!("+OK +QUEUED {code} -EXECABORT +OK +QUEUED +OK"));
     }
     assert!(gateway.started().is_empty());

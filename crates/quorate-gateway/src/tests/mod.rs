@@ -28,6 +28,7 @@ macro_rules! both_modes {
     };
 }
 
+mod blocking;
 mod closes;
 mod collections;
 mod commands;
@@ -450,6 +451,7 @@ impl Gateway {
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             listings: Listings::new(false).into(),
+            lookout: Arc::default(),
             metrics: Metrics::new(&mut Default::default()).into(),
             stopping: Default::default(),
         };

@@ -84,7 +84,7 @@ async fn a_refused_watch_aborts_the_next_transaction() {
 async fn a_caller_that_a_refusal_has_left_inside_multi_gets_no_command_confirmed() {
     let mut peer = Gateway::new().connect();
     for (end, reply) in [("DISCARD", "+OK|"), ("EXEC", "-EXECABORT")] {
-        assert!(peer.ask("MULTI|SET a 1|BLPOP h 0").await.starts_with("+OK|+QUEUED|-UNSUPPORTED"));
+        assert!(peer.ask("MULTI|SET a 1|XLEN h").await.starts_with("+OK|+QUEUED|-UNSUPPORTED"));
         for command in ["SET b 1", "GET b"] {
             assert!(peer.ask(command).await.starts_with("-UNSUPPORTED not executed"));
         }

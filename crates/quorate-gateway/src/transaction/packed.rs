@@ -21,6 +21,7 @@ pub(crate) struct Packed {
     received: Received,
     is_bare: bool,
     is_merged: bool,
+    has_looked: bool,
 }
 
 impl<W> Key<W> {
@@ -59,6 +60,7 @@ impl Transaction {
             received: self.order.as_ref()?.1,
             is_bare: self.is_bare,
             is_merged: self.is_merged,
+            has_looked: self.has_looked,
         })
     }
 }
@@ -66,7 +68,8 @@ impl Transaction {
 impl Packed {
     /// It is `None` if a script does not compile.
     pub(crate) fn unpack(self, scripts: &Scripts, judge: Judge) -> Option<Transaction> {
-        let Self { keys, commands, carried, reading, received, is_bare, is_merged } = self;
+        let Self { keys, commands, carried, reading, received, is_bare, is_merged, has_looked } =
+            self;
         let key =
             |key: &Key<Version>| key.with(key.watched.map(|version| Arc::new(version.into())));
         let command = |it: Command<_>| it.convert(|eval| scripts.unpack(eval).map(Arc::new));
@@ -79,6 +82,7 @@ impl Packed {
             reading,
             is_bare,
             is_merged,
+            has_looked,
             ..Transaction::default()
         })
     }

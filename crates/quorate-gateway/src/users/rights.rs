@@ -31,8 +31,10 @@ pub(super) struct Selector {
 #[derive(Clone)]
 pub(super) struct Glob {
     text: Vec<u8>,
-    /// Absent for the usual pattern, which is a prefix and a star, and needs no tables.
-    compiled: Option<Pattern>,
+    /// How many of its first bytes stand for themselves. Those rule out most keys.
+    literal: usize,
+    /// What follows them. It is absent if that is nothing or a star, as it usually is.
+    rest: Option<Pattern>,
 }
 
 impl Rights {
@@ -92,6 +94,8 @@ impl Selector {
             Some((_, it)) => {
                 (it.reads, it.writes) = (it.reads | more.reads, it.writes | more.writes)
             }
+            // The cheap ones are tried first.
+            None if glob.rest.is_none() => self.keys.insert(0, (glob, more)),
             None => self.keys.push((glob, more)),
         }
     }
@@ -107,16 +111,19 @@ impl Selector {
 
 impl Glob {
     pub(super) fn new(text: Vec<u8>) -> Result<Self, Reply> {
-        let is_plain = |prefix: &[u8]| !prefix.iter().any(|byte| b"*?[\\".contains(byte));
-        let is_prefix = text.strip_suffix(b"*").is_some_and(is_plain);
-        Ok(Self { compiled: (!is_prefix).then(|| Pattern::new(&text)).transpose()?, text })
+        let literal = text.iter().take_while(|byte| !b"*?[\\".contains(byte)).count();
+        let rest = Some(&text[literal..]).filter(|rest| !matches!(rest, [] | [b'*']));
+        Ok(Self { rest: rest.map(Pattern::new).transpose()?, literal, text })
     }
 
     fn matches(&self, key: &[u8]) -> bool {
-        match &self.compiled {
-            Some(pattern) => pattern.matches(key),
-            None => key.starts_with(&self.text[..self.text.len() - 1]),
-        }
+        let (literal, rest) = self.text.split_at(self.literal);
+        // Prefixes often begin alike, and one byte is quicker to compare than all.
+        let may_match = literal.last().is_none_or(|last| key.get(self.literal - 1) == Some(last));
+        let Some(key) = may_match.then(|| key.strip_prefix(literal)).flatten() else {
+            return false;
+        };
+        self.rest.as_ref().map_or(key.is_empty() || !rest.is_empty(), |it| it.matches(key))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The gateway as a process, in front of real replicas.
 
 mod atomicity;
+mod blocking;
 mod clocks;
 mod drops;
 mod fairness;

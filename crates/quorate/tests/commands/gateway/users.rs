@@ -52,8 +52,16 @@ fn a_script_that_goes_beyond_its_users_rights_changes_nothing() {
     assert_eq!(hooks.ask(&script("redis.call('get', 'fees/a')")), "3");
     assert_eq!(hooks.ask(&script("type(redis.pcall('get', 'balance'))")), "table");
     assert_eq!(root.ask("GET outbox/n"), "2");
-    gateway.await_metric("user_refusals_total{user=\"hooks\"} 9\n");
-    gateway.await_metric("user_commands_total{user=\"hooks\"} 14\n");
+
+    // Merged with others, it still fails alone.
+    let append = "EVAL \"return ARGV[1] and redis.call('append', KEYS[1], 0) or 0\" 1 outbox/n";
+    assert_eq!(hooks.ask(append), ":0");
+    hooks
+        .send(&format!("INCR outbox/a\nINCR outbox/b\n{append} yes\nINCR outbox/a\nINCR outbox/b"));
+    let codes = [(); 5].map(|()| hooks.reply().split(' ').next().unwrap().to_owned());
+    assert_eq!(codes, [":1", ":1", "-NOPERM", ":2", ":2"]);
+    gateway.await_metric("user_refusals_total{user=\"hooks\"} 10\n");
+    gateway.await_metric("user_commands_total{user=\"hooks\"} 20\n");
     gateway.await_metric("user_refusals_total{user=\"root\"} 0\n");
 }
 

@@ -1,0 +1,209 @@
+//! Reads the keys that pops wait for, and wakes as many waiters as a key has elements.
+//!
+//! Servers tell nobody of a write, and any client may make one. So each such key is read once in every [`PERIOD`],
+//! however many wait for it. It only gives hints: a waiter takes its element by an ordinary pop.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::task::AtomicWaker;
+use prometheus_client::metrics::gauge::Gauge;
+use quorate_client::Kind;
+use quorate_commands::Wait;
+use slab::Slab;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+
+use crate::action::{Cell, Value};
+use crate::resp::Reply;
+use crate::store::{Done, Found, Operation, Queue, Store};
+
+/// It leaves a fifth of the 100 ms that a waiter may be late to the gateway's own work.
+pub(super) const PERIOD: Duration = Duration::from_millis(80);
+/// With more keys than this they take turns, and waiters wake later.
+const MOST_READS: usize = 4096;
+const NO_SOURCE: usize = usize::MAX;
+
+/// What a gateway's waiters share.
+#[derive(Default)]
+pub(crate) struct Lookout {
+    state: Mutex<State>,
+    waiters: Gauge,
+}
+
+#[derive(Default)]
+struct State {
+    /// The task runs while there is a line, and drops those in which nobody waits.
+    lines: HashMap<Bytes, Line>,
+    /// The keys that are not being read. With one read of each in flight, a stalled group delays only its own keys.
+    due: VecDeque<Bytes>,
+    tickets: u64,
+}
+
+#[derive(Default)]
+struct Line {
+    /// Who waits for the key, by ticket, and which of their sources it is.
+    waiters: BTreeMap<u64, (Arc<Bell>, usize)>,
+    /// Whether its last read has woken any of them.
+    is_moving: bool,
+}
+
+struct Bell {
+    wait: Wait,
+    /// The first of its sources that has been seen to have an element for it.
+    source: AtomicUsize,
+    task: AtomicWaker,
+}
+
+/// One pop's place in the line of each of its sources. It keeps that until it has an element.
+pub(super) struct Waiter {
+    lookout: Arc<Lookout>,
+    sources: Vec<Bytes>,
+    ticket: u64,
+    bell: Arc<Bell>,
+}
+
+impl Lookout {
+    pub(crate) fn new(waiters: Gauge) -> Arc<Self> {
+        Arc::new(Self { waiters, ..Self::default() })
+    }
+
+    /// A read may take `timeout`.
+    pub(super) fn enter<S: Store>(
+        self: &Arc<Self>,
+        (sources, wait): (Vec<Bytes>, Wait),
+        (store, timeout): (&S, Duration),
+    ) -> Waiter {
+        let bell = Arc::new(Bell { wait, source: NO_SOURCE.into(), task: AtomicWaker::new() });
+        let State { lines, due, tickets } = &mut *self.state();
+        let ticket = std::mem::replace(tickets, *tickets + 1);
+        if lines.is_empty() {
+            tokio::spawn(self.clone().run(store.queue(), timeout));
+        }
+        for (place, key) in sources.iter().enumerate() {
+            let line = lines.entry(key.clone()).or_insert_with(|| {
+                due.push_back(key.clone());
+                Line::default()
+            });
+            line.waiters.entry(ticket).or_insert((bell.clone(), place));
+        }
+        self.waiters.inc();
+        Waiter { lookout: self.clone(), sources, ticket, bell }
+    }
+
+    /// Whether anybody waits for one of these keys, and has not been woken.
+    pub(super) fn has_sleepers(&self, keys: &[Bytes]) -> bool {
+        let lines = &self.state().lines;
+        let mut last = keys.iter().filter_map(|key| lines.get(key)?.waiters.last_key_value());
+        last.any(|(_, (bell, _))| bell.source.load(SeqCst) == NO_SOURCE)
+    }
+
+    async fn run(self: Arc<Self>, mut queue: impl Queue, timeout: Duration) {
+        let mut ticks = interval_at(Instant::now() + PERIOD, PERIOD);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut reads, mut ended) = (Slab::<Bytes>::new(), Vec::new());
+        std::future::poll_fn(|cx| {
+            while ticks.poll_tick(cx).is_ready() {
+                let (State { lines, due, .. }, deadline) =
+                    (&mut *self.state(), Instant::now() + timeout);
+                while reads.len() < MOST_READS
+                    && let Some(key) = due.pop_front()
+                {
+                    if lines[&key].waiters.is_empty() {
+                        lines.remove(&key);
+                    } else {
+                        queue.push(reads.vacant_key() as u64, &key, Operation::Get, deadline);
+                        reads.insert(key);
+                    }
+                }
+                if lines.is_empty() {
+                    return Poll::Ready(());
+                }
+            }
+            queue.poll(cx.waker(), &mut ended);
+            let mut state = self.state();
+            for (tag, found) in ended.drain(..) {
+                let key = reads.remove(tag as usize);
+                state.lines.get_mut(&key).expect("it is being read").ring(found);
+                state.due.push_back(key);
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("never poisoned")
+    }
+}
+
+impl Line {
+    /// Wakes the first waiters of a key. Their tries may run in any order, so it wakes together only those who can all
+    /// have as many elements as they ask for.
+    fn ring(&mut self, found: Found) {
+        self.is_moving = false;
+        let (kind, mut left) = match found {
+            Ok(Done::Value(Some(value), _)) => (Some(value.kind), elements(value)),
+            // A fault that will not pass, such as a revoked credential, must reach the callers.
+            Err(failure) if !failure.is_transient() => (None, usize::MAX),
+            _ => return,
+        };
+        let line =
+            self.waiters.values().filter(|(bell, _)| kind.is_none_or(|it| it == bell.wait.kind));
+        for (ahead, (bell, place)) in line.enumerate() {
+            if ahead > 0 && bell.wait.count > left {
+                break;
+            }
+            left = left.saturating_sub(bell.wait.count);
+            bell.source.fetch_min(*place, SeqCst);
+            bell.task.wake();
+            self.is_moving = true;
+        }
+    }
+}
+
+/// How many waiters a list or a sorted set can serve. One that is damaged has an error for each.
+fn elements(value: Value) -> usize {
+    let name = if value.kind == Kind::List { "llen" } else { "zcard" };
+    let words = [name.into(), Bytes::new()];
+    match quorate_commands::parse(&words, 0)
+        .map(|it| it.effect.run(&mut [Cell::new(Some(value), None)], &[0]))
+    {
+        Ok(Reply::Integer(count)) => count as usize,
+        _ => usize::MAX,
+    }
+}
+
+impl Waiter {
+    /// The place of a source that has had an element for it. Its task is woken once there is one.
+    pub(super) fn ready_source(&self, cx: &Context) -> Option<usize> {
+        self.bell.task.register(cx.waker());
+        Some(self.bell.source.load(SeqCst)).filter(|place| *place != NO_SOURCE)
+    }
+
+    /// Whether those ahead of it are being given elements.
+    pub(super) fn is_in_moving_line(&self) -> bool {
+        let lines = &self.lookout.state().lines;
+        self.sources.iter().any(|key| lines[key].is_moving)
+    }
+
+    /// Call it after a try that has found nothing.
+    pub(super) fn reset(&self) {
+        self.bell.source.store(NO_SOURCE, SeqCst);
+    }
+}
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        self.lookout.waiters.dec();
+        let lines = &mut self.lookout.state().lines;
+        for key in &self.sources {
+            lines.get_mut(key).map(|line| line.waiters.remove(&self.ticket));
+        }
+    }
+}
