@@ -40,7 +40,8 @@ Two gateways of the dev profile ran at once on three shared cores, with f = 1, `
 | | Rate of gets | Gateway's CPU for a get | Rate of sets |
 |---|---|---|---|
 | Each pattern in the file's order, a prefix by `starts_with` | −1.3% to −8.5% | +7% to +12% | −0.6% to +1.8% |
-| Prefixes first, and one byte compared before all | +0.3% to −2.6% | +1.6% to +3.4% | −0.3% to +0.1% |
+| Prefixes first, and one byte compared before all. The match is the first that is tried | +0.3% to −2.6% | +1.6% to +3.4% | −0.3% to +0.1% |
+| The same, and the match is the nineteenth | +1.2% to −2.6% | +1.7% to +3.0% | −0.3% to +0.4% |
 
-Those are the ranges of five runs of gets and three of sets. In the second row the matching prefix is also tried first, so it shows the fixed cost and not that of a long search.
+Those are the ranges of five runs of gets and three of sets.
 A user with all rights pays one atomic load and one increment for each command.
