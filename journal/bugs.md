@@ -95,7 +95,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - The mutant `bitmap-covers-later-erasures` [escaped twice](whole-run-of-mutants.md) on a busy machine.
 - Moved slots keep horizons of their own. Past 128 of those in a namespace, an undecided key may stall.
 - One recorded run stalled for about 25 s beside a mixed liar.
-- After a restore, one member's horizon can [end a doubt early](bugs/one-copys-horizon-hides-absent-keys.md).
 - One recorded load flagged a lost key at a `RENAME`. Its checker probably misjudged a copy that expired, but the record was not kept, and a rerun was clean.
 - A stream with a slow clock may relay no ceiling. `changes` once exited with 3 when a group was stalled at its start.
 - A bad summary beside damaged records that have been replaced may still cost the disk. After a rotation, `salvage` asked about deleted keys although none had been dropped.

@@ -7,7 +7,8 @@ If the newest copy heard of the restore before it reached its peers, it stayed a
 
 **Fix.** A client counts every member as showing at least the restore's floor and its time. No copy can have kept a higher ballot, nor a later clock unless clocks were wrong.
 A higher horizon mostly makes a client say less: a watch fails, or an outcome is unknown. So this gives a liar no wrong answer. It can fail only a watch from before the floor, and hide only the outcome of a transaction that had expired before the restore.
-By a second reading, it also ends a doubt (`Doubts::may_replace`), even in a group that was not restored. An update that keeps an absent key may then leave its client's unknown write from below the floor alive, as the seventh promise allows.
+By a second reading, it also ended a doubt (`Doubts::may_replace`), even in a group that was not restored. An update that kept an absent key could then leave its client's unknown write from below the floor alive.
+Since 0.5.0 only a horizon above the floor ends one, which `a_doubt_outlasts_a_full_table_until_a_ripe_horizon_passes_it` tests.
 
 | Option that lost | Why |
 |---|---|

@@ -40,12 +40,14 @@ impl Doubts {
     /// Whether one of them could still replace a decided `parent`.
     ///
     /// A watermark does not rule that out. It shows that a write can't be chosen, but a call whose quorum lacks that
-    /// watermark may still build on the write. Every member has reached a ripe horizon.
-    pub(super) fn may_replace(&self, id: &Id, parent: &Parent) -> bool {
+    /// watermark may still build on the write. Every member has reached a ripe horizon, unless that is no higher
+    /// than `of_copies`, up to which one member's word counts after a restore.
+    pub(super) fn may_replace(&self, id: &Id, parent: &Parent, of_copies: Ballot) -> bool {
         let Highest { of_key, of_any_key } = &*self.lock();
         let doubted = of_key.get(id).map_or(*of_any_key, |own| *own.max(of_any_key));
         let written = parent.write.as_ref().map_or(Ballot::ZERO, |write| write.header().ballot);
-        doubted > written && parent.missing_under.is_none_or(|ripe| doubted >= ripe.ballot)
+        let ripe = parent.missing_under.map(|it| it.ballot).filter(|it| *it > of_copies);
+        doubted > written && ripe.is_none_or(|ripe| doubted >= ripe)
     }
 }
 
@@ -63,9 +65,11 @@ fn a_doubt_outlasts_a_full_table_until_a_ripe_horizon_passes_it() {
         missing_under: Some(Horizon { ballot: at(ripe), clock: 1 }),
     };
     let (doubts, id) = (Doubts::default(), |number: usize| Id((number as u128).to_le_bytes()));
+    let lasts = |key, ripe, of_copies| doubts.may_replace(&id(key), &absent(ripe), at(of_copies));
     doubts.add(id(0), at(9));
-    assert!(doubts.may_replace(&id(0), &absent(9)) && !doubts.may_replace(&id(1), &absent(0)));
+    assert!(lasts(0, 9, 0) && !lasts(1, 0, 0));
+    assert!(lasts(0, 20, 20) && !lasts(0, 21, 20), "one member's word has ended a doubt");
     (1..3 * MOST_KEYS).for_each(|number| doubts.add(id(number), at(5)));
     assert!(doubts.lock().of_key.len() <= MOST_KEYS);
-    assert!(doubts.may_replace(&id(0), &absent(9)) && !doubts.may_replace(&id(0), &absent(10)));
+    assert!(lasts(0, 9, 0) && !lasts(0, 10, 0));
 }

@@ -62,7 +62,7 @@ impl Running {
     /// Whether an earlier write of unknown outcome must be ended before its updates answer.
     fn has_doubt(&self, cx: &Context<impl Cipher>, id: &Id) -> bool {
         let parent = self.call.offer.as_ref().filter(|_| self.read.is_none());
-        parent.is_some_and(|parent| cx.doubts.may_replace(id, parent))
+        parent.is_some_and(|it| cx.doubts.may_replace(id, it, cx.eras.horizon_of_copies().ballot))
     }
 }
 
