@@ -30,4 +30,21 @@ Seed 10495139 has the same last step, with the whole horizon behind. The checker
 | Hide an erasure until it is reported | Lookups, listings and testimonies each read the store, so each would need the rule |
 
 **Test.** `a_key_is_erased_only_once_the_horizon_that_explains_it_is_shown` has the steps of the trace, with each part of the horizon behind in turn, and with a dead write that is fetched.
-It failed before the fix. Its mutant is `erasure-shares-its-horizons-commit`.
+It failed before the fix. Its mutant is `erasure-shares-its-horizons-commit`, under which the seed failed again.
+
+## The same kind elsewhere
+
+Every use of the staged ledger was read, and every answer that reads the store, for a rule that judges by staged state where answers show durable state. No other bug was found.
+
+| Where | Why it is sound |
+|---|---|
+| Lookups' columns, single reads, clients' listings and audits' testimonies | A staged top shows as a copy under the staged ceiling. Only an erasure needed a bound from the ledger, and the fix covers all four |
+| Followers' lookups and listings | `for_followers` shows no older top than a listing may have, and a report's stance is durable |
+| The store's order to drop | It is made from the durable ledger, and is the lowest of all sets' |
+| The watermark, hints, covers and head starts' watermarks | They rise in the same ledger as the horizon that they relied on, and are committed with their tops |
+| `floor`, `is_thorough`, `shares_history` and the filter of receipts | Staged values are higher, which only counts fewer answers. A restore and the start of a merge are applied to the durable ledger at once |
+| `is_restoring` in answers to clients | It ends on 2f+1 durable horizons, which a crash of this member does not undo |
+| Endorsements and claims | They are signed from the durable ledger. A voter needs both its staged and its durable condition |
+| Signed ceilings and certificates in reports | They are staged, but prove themselves |
+| Unsettled ballots | They are shown while staged on purpose. They grow before the promises that they cover, and shrink on 2f+1 durable watermarks |
+| Sets that are split or joined | They are derived from the durable ledgers while no commit is in flight, and a restart derives the same |
