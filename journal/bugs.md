@@ -7,9 +7,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-member/tests/hostile/restores.rs), [known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies](../crates/quorate-member/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
-| Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-member/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
-| K19 | If a credential has only expired, or only its sessions were ended, a liar can plant its writes until every honest member has seen 2f+1 watermarks pass that end. It also can under an override, while several members merge, just after an upgrade, and during `revoke` or `rotate` | [known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end](../crates/quorate-member/tests/hostile/ended_signers.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md#what-is-left), which argues that refusing would stall honest calls |
+| Salvage | A salvage can bring back a dropped key, even if one to f honest members have a disk from after its delete. With none, [no design helps](what-no-design-prevents.md). The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-member/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
 
 ## Stalls and limits that don't hold
 

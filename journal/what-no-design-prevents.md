@@ -11,8 +11,10 @@ Three stand with narrower words, and are now in [the threat model](../docs/threa
 |---|---|
 | Demand votes, or compare the ballot with the time of the copies | A liar can keep real votes, an honest last holder may have none, and a writer's clock may be wrong |
 | Refuse a write that at most f members hold | If a member has no copy, that loses a write which was saved before every copy, against the first promise. If all have copies it breaks no promise, but destroys the saved writes of the latest honest copy |
-| Is what returns always a saved write? | **No.** The liar can show any write that a writer signed in the erased time, even one that never had a quorum and whose caller was told that it was not applied. An honest copy that was made while that write was under way has the same bytes |
+| Is what returns always a saved write? | **No.** The liar can show any write that a writer signed in the erased time, even one that never had a quorum and whose caller was told that it was not applied. An honest copy that was made while that write was under way has the same bytes. `an_erased_write_returns_on_an_untouched_key_of_marked_copies` now shows both kinds |
 | Does the owner's signature on the restore help? | No. It shuts out erased charters and later use of erased eras, and says nothing of single writes |
+
+A record that a rotation before 0.4.0 had voided can return in the same way, if at most f copies have a watermark past it.
 
 **Verdict: it stands,** without its last sentence. It is a proof where a copy is missing, and a choice between two losses where none is.
 

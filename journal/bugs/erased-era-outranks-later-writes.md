@@ -50,7 +50,7 @@ Both need a group that serves before it knows of the restore. So the step that e
    One honest member that shows more proves that f+1 honest horizons are above every erased write, and no such write can be current again.
 
 So whatever a client sees first of a key stays. A liar can still have an erased write be that first value. Its disk is then just a later copy, and an honest later copy must be taken, since it may have the only trace of a saved write.
-`known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies` shows it.
+`an_erased_write_returns_on_an_untouched_key_of_marked_copies` shows it, and [a second reader](../what-no-design-prevents.md) has moved it to the threat model.
 
 | Rejected | Why |
 |---|---|

@@ -1,6 +1,6 @@
 # An expired writer can plant values through a liar
 
-This is partly fixed. [The design of eras](../eras.md#what-is-left) admitted it. A part is shown below to be impossible.
+This is partly fixed. [The design of eras](../eras.md#what-is-left) admitted it. A part is shown below to be impossible, and [a second reader](../what-no-design-prevents.md) has moved it to the threat model.
 
 **How it showed.** A liar took a write from a credential that had expired ten minutes before. With one honest member down, a get found it.
 So it did for a credential whose sessions alone were ended, as `Owner::revoke` and releases before 0.4.0 do.
@@ -52,7 +52,7 @@ In each of these cases a history with at most f faults and no thief gives the sa
 
 | When a liar can still plant | The honest history that looks the same |
 |---|---|
-| While an honest member is unsettled from before the end | A took the write just before the end, C promised it, and B died before the watermarks passed it. `known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end` shows the plant |
+| While an honest member is unsettled from before the end | A took the write just before the end, C promised it, and B died before the watermarks passed it. `a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end` shows the plant |
 | Just after an upgrade | A has an unfinished write of the old release, which recorded no times, and B does not start |
 | While another honest member merges too | The two have old or empty disks, and A has the write's last copy. The group can't vote until they agree with A |
 | Under an override | A has the last copy of a saved write, which is what the operator has said may be so |

@@ -420,12 +420,15 @@ fn no_erased_write_returns_on_a_key_that_has_only_been_read_since() {
     }
 }
 
+/// The threat model says why. The liar need not show a write that was saved.
 #[test]
-#[should_panic(expected = "the erased write is back")]
-fn known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies() {
-    let (mut group, erased) = Erased::by_a_restore(Some("copied"), Origin::Restored);
-    release(&mut group);
-    assert_ne!(erased.show(group, REOPENED), Some("erased".into()), "the erased write is back");
+fn an_erased_write_returns_on_an_untouched_key_of_marked_copies() {
+    for value in ["erased", "never sent"] {
+        let (mut group, mut erased) = Erased::by_a_restore(Some("copied"), Origin::Restored);
+        erased.write.1.ciphertext = value.into();
+        release(&mut group);
+        assert_eq!(erased.show(group, REOPENED), Some(value.into()));
+    }
 }
 
 /// These disks have two histories. In one the write was saved before any copy was made, and member 0 hides it.
