@@ -82,6 +82,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 ## Leads that nobody has tried
 
 - The CPU that a liar's standings cost.
+- [Three gaps](closing-a-namespace.md#what-is-left) in closing a namespace, all from reading: an offline salvage, a repeated data key, and hand-made charters.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
 - Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.

@@ -22,7 +22,7 @@ They are in `rules/eras.rs`. The last column is the shortest history in which [t
 | The operator's directory records each recovery's era, and the next is higher | A first restore under fast clocks outranks the second, and its charter reopens the namespace |
 | If a charter reaches a recovery's era before the members are released, the operator signs a later one | Honest members hold a write that nobody believes |
 
-The model has one key, two restores, two revocations, a fast clock, a lost record and a move. With all the rules it has 639,281 states, and none goes wrong. It takes about a minute and a half.
+The model has one key, two restores, two revocations, a fast clock, a lost record and a move. With all the rules it has 639,281 states, and none goes wrong. It takes about a minute and a half. It does not have the eras in which a namespace was closed, which I added later.
 Its honest members are one disk, so it says nothing of members that disagree. The simulator and `hostile/closures.rs` cover that.
 
 ## Why the recovery's name is a number, and no random nonce

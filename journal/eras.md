@@ -1,5 +1,7 @@
 # Who may sign in an era
 
+Since 0.5.0 a recovery also [closes the namespace](closing-a-namespace.md), which ends the races between recoveries and charters that are described here.
+
 ## The problem
 
 A revoked writer's signatures stay valid, so a liar can plant its values until the data key is rotated. With [ballots](ballots.md), a revocation, rotation, restore or salvage begins a new *era*, the leading part of every ballot.

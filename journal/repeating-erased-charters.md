@@ -1,5 +1,7 @@
 # Repeating an erased charter
 
+This describes 0.4.1. The rules for repeating still hold, but a restore now [closes the namespace](closing-a-namespace.md), and `reopen` has replaced `rotate --disks-restored`.
+
 ## The problem
 
 A restore can erase a [charter](eras.md). The owner's rotation record still has it, and `rotate --disks-restored` mends the loss. Independent testers, all models, found five bugs there.

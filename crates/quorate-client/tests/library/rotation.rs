@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use quorate_client::cut::{Cut, Settings};
 use quorate_client::keys::{Access, Role};
-use quorate_client::rotation::{Era, RotationError, Rotator};
+use quorate_client::rotation::{Charter, Era, RotationError, Rotator};
 use quorate_client::{Client, Options};
 use quorate_member::{Event, Machine, Output, SessionId};
-use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::crypto::{PublicKey, Signed};
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
-use quorate_protocol::time::Now;
+use quorate_protocol::time::{Now, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
 
@@ -524,6 +525,25 @@ fn a_bookmark_holds_only_until_the_next_restore() {
     assert!(matches!(rotator.finish(end.clone(), |_, _| {}), Err(RotationError::Closed)));
     rotator.reopen(None).unwrap();
     assert_eq!(rotator.finish(end, |_, _| {}).unwrap(), 1);
+}
+
+/// Members may hold writes of that charter's era, which a lower recovery would void for good.
+#[test]
+fn a_restore_outranks_an_erased_charter_that_returns_after_the_inventory() {
+    let cluster = TestCluster::start(1);
+    cluster.client().put("k", "v").wait().unwrap();
+    let (mut admin, own) = (cluster.admin(), cluster.owner.own_access());
+    let mut inventory = admin.inventory(0, &[], PATIENCE).unwrap();
+    let fast = Era((Now::read().wall / SECOND) as u32 + 3600);
+    let charter = Charter { era: fast, ..Charter::first(cluster.owner.namespace()) };
+    let charter = Signed::new(&cluster.map.cluster, &own.key, charter);
+    let erased = Fact::Charter(Box::new((own.credential.admission.clone(), charter)));
+    assert!(admin.deliver(&erased, PATIENCE).values().all(Result::is_ok));
+
+    let record = tempfile::tempdir().unwrap();
+    let operator = (&cluster.operator, &*record.path().join("recoveries"));
+    admin.begin_restore(&mut inventory, operator, PATIENCE).unwrap();
+    assert!(cluster.client().last_recovery().unwrap() > Some(fast));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `can-stop`: whether the cluster would go on serving without some of its servers.
 
 use anyhow::ensure;
+use quorate_protocol::status::WHY_CLOSED;
 
 use super::render::why_unsound;
 use super::report::{Replica, Report};
@@ -40,6 +41,9 @@ impl Args {
     fn obstacles(&self, report: &Report) -> Vec<String> {
         if !report.is_settled {
             return vec!["a change of servers is under way, and may need any of them".into()];
+        }
+        if report.is_closed {
+            return vec![format!("no read can be tested in a closed namespace, and {WHY_CLOSED}")];
         }
         let is_named = |node: &&Replica| self.servers.contains(&node.name);
         let obstacle = |group| {

@@ -28,6 +28,9 @@ pub(super) struct Report {
     pub phase: &'static str,
     #[serde(skip)]
     pub is_settled: bool,
+    /// Whether the caller's namespace waits for its owner.
+    #[serde(skip)]
+    pub is_closed: bool,
     pub faults: u8,
     /// How many stored keys were read from every member of their groups.
     pub keys_checked: usize,
@@ -130,9 +133,10 @@ impl Report {
             .collect();
         let mut nodes: Vec<Replica> = nodes.into_values().collect();
         nodes.sort_by_key(|node| node.group);
-        let worst = groups.iter().map(|group| group.health).max();
+        let (worst, is_closed) = (groups.iter().map(|it| it.health).max(), checkup.is_closed(map));
         Self {
-            health: worst.filter(|_| !checkup.is_closed(map)).unwrap_or(Health::Unavailable),
+            health: worst.filter(|_| !is_closed).unwrap_or(Health::Unavailable),
+            is_closed,
             epoch: map.epoch(),
             phase: phase_name(&map.phase),
             is_settled: matches!(map.phase, Phase::Settled),

@@ -425,7 +425,7 @@ fn a_closed_namespace_names_the_command_and_stays_closed_wherever_its_keys_move(
     for read in client.multi_get(&names).wait() {
         assert!(read.unwrap_err().to_string().contains(command));
     }
-    for status in ["status", "cluster status"] {
+    for status in ["status", "cluster status", "can-stop node-0"] {
         let ran = dev.run(status);
         assert!(String::from_utf8_lossy(&ran.stdout).contains(command), "{ran:?}");
     }
