@@ -238,7 +238,11 @@ impl Recipients {
         let faulty = if let Remedy::Declare(faulty) = &remedy { &faulty[..] } else { &[] };
         if let (Some(ticket), Some(path), Some(&node)) = (self.ticket, &self.out, nodes.first()) {
             if remedy == Remedy::Salvage {
-                note("once the group votes, run `quorate cluster restore` for it");
+                note(
+                    "this closes no namespace, so revoked credentials could get in. Stop the members \
+                     and run `quorate mark-restored` on each before you take their tickets. Once the \
+                     group votes, run `quorate cluster restore` for it",
+                );
             }
             let emergencies = Held::default().declare(&map, &key, faulty)?;
             return write(path, &(emergencies, vec![sign(node, ticket)]));
