@@ -164,7 +164,7 @@ fn a_recovery_is_overtaken_by_a_charter_that_has_reached_its_era_without_naming_
 
 #[test]
 fn certificates_that_close_and_reopen_are_read_as_they_were_written() {
-    for certificate in [closure(10, 3), naming(&[], 5), naming(&[10, 20], 30)] {
+    for certificate in [closure(10, 3), naming(&[], 0), naming(&[], 5), naming(&[10, 20], 30)] {
         let bytes = borsh::to_vec(&certificate).unwrap();
         assert_eq!(borsh::from_slice::<EraCertificate>(&bytes).unwrap(), certificate);
     }

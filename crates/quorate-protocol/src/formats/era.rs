@@ -103,43 +103,42 @@ pub struct Charter {
     pub records_from: Era,
 }
 
-/// No charter has this era. In its place it says that [`Charter::reopened`] follows, so that a charter which names no
-/// recovery has the bytes that release 0.4.0 signed.
-const NAMES_RECOVERIES: Era = Era(0);
+/// Where release 0.4.0 has only the tag of an option, a bit says that [`Charter::reopened`] follows. So a charter that
+/// names no recovery has the bytes which that release signed.
+const MEMBERS_ONLY: u8 = 1;
+const REOPENED: u8 = 2;
 
 impl BorshSerialize for Charter {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.namespace.serialize(writer)?;
-        if !self.reopened.is_empty() {
-            (NAMES_RECOVERIES, &self.reopened).serialize(writer)?;
-        }
-        (self.era, self.serial, self.keyring, &self.retired, &self.listed).serialize(writer)?;
-        (self.members_only_from, self.records_from).serialize(writer)
+        (self.namespace, self.era, self.serial, self.keyring).serialize(writer)?;
+        let reopened = Some(&self.reopened).filter(|it| !it.is_empty());
+        let bits =
+            self.members_only_from.map_or(0, |_| MEMBERS_ONLY) | reopened.map_or(0, |_| REOPENED);
+        (&self.retired, &self.listed, bits).serialize(writer)?;
+        self.members_only_from.iter().try_for_each(|it| it.serialize(writer))?;
+        reopened.iter().try_for_each(|it| it.serialize(writer))?;
+        self.records_from.serialize(writer)
     }
 }
 
 impl BorshDeserialize for Charter {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (namespace, mut era) = BorshDeserialize::deserialize_reader(reader)?;
-        let mut reopened = BTreeMap::new();
-        if era == NAMES_RECOVERIES {
-            reopened = bounded::map::<MAX_REOPENED, _, _>(reader)?;
-            era = Era::deserialize_reader(reader)?;
-            if reopened.is_empty() {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "a charter has no era"));
-            }
+        let (namespace, era, serial, keyring) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut charter = Self { era, serial, keyring, ..Self::first(namespace) };
+        charter.retired = bounded::map::<MAX_RETIRED, _, _>(reader)?;
+        charter.listed = bounded::map::<{ MAX_LISTED + MAX_MEMBERS }, _, _>(reader)?;
+        let bits = u8::deserialize_reader(reader)?;
+        if bits & MEMBERS_ONLY != 0 {
+            charter.members_only_from = Some(Era::deserialize_reader(reader)?);
         }
-        Ok(Self {
-            namespace,
-            reopened,
-            era,
-            serial: BorshDeserialize::deserialize_reader(reader)?,
-            keyring: BorshDeserialize::deserialize_reader(reader)?,
-            retired: bounded::map::<MAX_RETIRED, _, _>(reader)?,
-            listed: bounded::map::<{ MAX_LISTED + MAX_MEMBERS }, _, _>(reader)?,
-            members_only_from: BorshDeserialize::deserialize_reader(reader)?,
-            records_from: BorshDeserialize::deserialize_reader(reader)?,
-        })
+        if bits & REOPENED != 0 {
+            charter.reopened = bounded::map::<MAX_REOPENED, _, _>(reader)?;
+        }
+        if bits & !MEMBERS_ONLY != if charter.reopened.is_empty() { 0 } else { REOPENED } {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a charter has a false bit"));
+        }
+        charter.records_from = Era::deserialize_reader(reader)?;
+        Ok(charter)
     }
 }
 
