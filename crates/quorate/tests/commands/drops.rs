@@ -239,10 +239,13 @@ fn a_backup_that_follows_copies_every_key_again_after_a_restore_of_the_disks() {
     }
     dev.resume("");
     eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
-    dev.reopen();
-
     let mut follow = dev.command("backup b --recipient key.pub --follow --every 1s");
     let _backup = Background::start(&mut follow, &dev.path("log"));
+    eventually("it waits for the owner", || {
+        fs::read_to_string(dev.path("log")).unwrap().contains("reopen")
+    });
+    dev.reopen();
+
     eventually("it has another point", || check(&dev)["points"][1].is_object());
     assert_eq!(check(&dev)["keys"], 1);
     assert_eq!(
