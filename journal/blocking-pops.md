@@ -24,10 +24,11 @@ Only the last was built. Figures are for the dev profile and f = 1 on loopback, 
 | Waiters | Gateway's share of a core | Four replicas' | Signed writes while they wait |
 |---|---|---|---|
 | None | 1.0% to 1.5% | 5% to 8% | 0 |
-| 1,000 on one key | 3.3% to 3.4% | 6% to 8% | 0 |
-| 1,000 on 1,000 keys | 7.3% to 7.4% | 8% | 0 |
+| 1,000 on one key | 3.3% to 3.7% | 6% to 8% | 0 |
+| 1,000 on 1,000 keys | 7.0% to 7.4% | 8% | 0 |
 
-So the aim of 5% is met for shared keys, and missed in this build for a key each. The second row's extra cost is probably that of the threads for 1,000 connections, since it makes only 12 reads a second.
+So the aim of 5% is met for shared keys, and missed in this build for a key each. Of that, the client's thread takes 3.7%, the thread that starts the reads 2.4%, and each other thread's heartbeat 0.3%.
+No release build was measured. That of 0.4.1 took 4.3% to 4.7% to serve the same reads as pipelined `GET`s, so it will be near the aim, and cheaper gets are the way to pass it.
 Replacing the lookout's ordered tables by a queue made it simpler and no cheaper. A gateway whose waiters arrive together can enter itself in the roster of homes, which is one write.
 
 From a push's reply through another gateway, a waiter was answered in a median of 47 to 56 ms, and at worst in 94 ms, over 90 tries. A thousand waiters on one key were all answered 77 ms after one push of 1,000.
@@ -38,6 +39,11 @@ The bound is 80 ms, a get and a pop. That is three round trips for a pop's first
 A pop with several keys first takes a snapshot of its sources. If all are absent, it takes effect at that instant and changes nothing, whatever its target holds.
 It leaves no cutoff and ends no write of unknown outcome, but nor does an `LPOP` of an empty list, and the connection's own such writes are settled before the snapshot.
 A pop that finds an element pays for that snapshot, unless the lookout has just seen one. Remembering which keys were busy would save it, but the first empty pop would then write. Pops that a wave merges share its transaction as before.
+
+## Under faults
+
+Eighteen callers took about 2,000 elements through three gateways, by `BLMOVE`, `BLPOP` and `BRPOP` of two keys. There were two groups and a liar, and two of the gateways were killed or frozen eight times in all.
+In three runs, no element was lost, given twice or invented.
 
 ## Valkey's tests
 

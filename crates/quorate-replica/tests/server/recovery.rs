@@ -141,12 +141,12 @@ fn a_file_damaged_in_service_is_repaired_in_process() {
 }
 
 /// Replaces server 0, calls `meanwhile` with it while it still runs, and waits until it has exited.
-fn replace_first_server(meanwhile: impl FnOnce(&Server)) -> Cluster {
+fn replace_first_server(meanwhile: impl FnOnce(&mut Server)) -> Cluster {
     let mut cluster = stopped_with_records();
     cluster.servers.push(Server::new(&cluster.dir, 4));
     cluster.servers.iter_mut().for_each(Server::start);
     cluster.servers[0].wait_until_ready();
-    meanwhile(&cluster.servers[0]);
+    meanwhile(&mut cluster.servers[0]);
     let nodes: Vec<_> = cluster.servers[1..].iter().map(|server| server.node.clone()).collect();
     let mut next = placement::revise(&cluster.map, &nodes).unwrap();
     while let Some(body) = next {
@@ -170,6 +170,20 @@ fn replace_first_server(meanwhile: impl FnOnce(&Server)) -> Cluster {
 fn a_replaced_server_erases_its_key_and_exits() {
     let cluster = replace_first_server(|_| {});
     assert!(!cluster.servers[0].config.key_file.exists());
+    assert!(shows_all(&cluster, 4));
+}
+
+#[test]
+fn a_replaced_server_whose_key_comes_from_a_command_exits_well() {
+    let mut cluster = replace_first_server(|server| {
+        server.stop();
+        let vault = std::mem::take(&mut server.config.key_file);
+        server.config.key_command = vec!["cat".into(), vault.display().to_string()];
+        server.start();
+        server.wait_until_ready();
+    });
+    // This fails if it has ended with an error, after which systemd would start it again.
+    cluster.servers[0].stop();
     assert!(shows_all(&cluster, 4));
 }
 
