@@ -14,21 +14,22 @@ fn owned_by(server: u8) -> Options {
 
 /// Adds to a store the commits that write `keys`, under a note that tells `server` from others.
 fn extend(image: &Image, model: &mut Model, server: u8, keys: Range<u64>) -> Image {
-    extend_by(image, model, server, keys, 200)
+    extend_by(image, model, server, keys, (6, 200))
 }
 
+/// Each commit writes `count` values of `length`, and begins five keys after the last.
 fn extend_by(
     image: &Image,
     model: &mut Model,
     server: u8,
     keys: Range<u64>,
-    length: usize,
+    (count, length): (u64, usize),
 ) -> Image {
     let (dir, mut author) = (image.restore(), Author::default());
     author.counter = model.records.values().map(|r| r.header().ballot.counter).max().unwrap_or(0);
     let mut store = quorate_store::open(&dir, owned_by(server)).unwrap();
     for start in keys.step_by(5) {
-        let mut commit = puts(&mut author, start..start + 6, length);
+        let mut commit = puts(&mut author, start..start + count, length);
         commit.notes.push((b"server".to_vec(), Some(vec![server])));
         model.commit(&mut store, &commit);
     }
@@ -195,7 +196,7 @@ fn an_earlier_copy_of_any_segment_counts_as_damage() {
     let (mut image, mut model, mut copies) = (Image::default(), Model::default(), Vec::new());
     for start in (0..90).step_by(10) {
         copies.extend(image.data_files().last().map(|(name, bytes)| (name.clone(), bytes.clone())));
-        image = extend_by(&image, &mut model, 1, start..start + 10, 177);
+        image = extend_by(&image, &mut model, 1, start..start + 10, (6, 177));
     }
     assert_eq!(&copies.last().unwrap().0, image.data_files().last().unwrap().0);
     // This one was copied when it was full, and lacks only its summary.
@@ -214,10 +215,12 @@ fn a_store_that_lost_every_segment_counts_as_damaged() {
 /// A copy of a store has its identity, and goes on writing to a segment of the same name.
 #[test]
 fn the_segments_of_a_copy_that_grew_apart_are_never_taken_for_its_own() {
-    let mut model = Model::default();
-    let origin = extend(&Image::default(), &mut model, 1, 0..10);
-    let fork = extend(&origin, &mut model.clone(), 2, 10..80);
-    let own = extend(&origin, &mut model, 1, 10..80);
+    // No key is written twice, since whether a summary lists replaced records depends on when it is written.
+    let (mut model, commits) = (Model::default(), (5, 250));
+    let origin = extend_by(&Image::default(), &mut model, 1, 0..10, commits);
+    let fork = extend_by(&origin, &mut model.clone(), 2, 10..80, commits);
+    let own = extend_by(&origin, &mut model, 1, 10..80, commits);
+    assert!(own.data_files().count() > 3);
     for ((name, bytes), stray) in own.data_files().zip(fork.data_files()) {
         assert_eq!(bytes.len(), stray.1.len());
         if name == stray.0 {

@@ -158,6 +158,8 @@ fn with_own_mounts(test: impl FnOnce()) {
     command.arg("-Urm").arg(std::env::current_exe().unwrap()).args(["--exact", &name]);
     let output = command.env(IS_CHILD, "").env("TMPDIR", scratch.as_ref().unwrap().path()).output();
     let stdout = String::from_utf8(output.unwrap().stdout).unwrap();
+    // The child has said where a failed cluster's files are.
+    scratch.unwrap().disable_cleanup(!stdout.contains("1 passed"));
     assert!(stdout.contains("1 passed"), "{stdout}");
 }
 

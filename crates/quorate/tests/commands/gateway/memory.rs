@@ -18,7 +18,7 @@ fn a_transaction_that_deletes_large_values_keeps_to_its_connections_memory() {
     for key in &keys {
         eventually("the value is put", || client.put(key, vec![1; 1_000_000]).wait().is_ok());
     }
-    let gateway = Gateway::start(&dev);
+    let gateway = patient_gateway(&dev, "gateway", "");
     let mut peer = Peer::connect(gateway.address);
     eventually("the gateway serves", || peer.ask("SET warm 1") == "+OK");
     let before = gateway.peak_mebibytes();
