@@ -42,6 +42,11 @@ A stream's cursor now has the scan's position. The scan and the changes take tur
 
 The times are of gathering, sorting and encoding 262,144 rows in an optimised program of its own, with warm memory, in alternating runs on a busy machine. A commit does nothing more than before.
 
+## What it gains
+
+[The entry on restore points](restore-points.md#what-was-measured) has the first keys at two sizes. On a store of a million keys that 0.4.1 wrote, that release's `list` gave its first key after 0.8 to 1.0 s.
+A development build took 0.7 to 1.2 s on the same segments, and 0.2 to 0.4 s once compaction had moved them, which took under 45 s.
+
 ## What is left
 
 An export still reads everything into temporary files before its first line. It is a snapshot with one line for each key, and a line that has been printed can't be taken back when its key changes.

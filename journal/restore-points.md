@@ -55,6 +55,31 @@ Each step has the hash of the last, and a point those of its ranges, so no file 
 Every name has a step's number. Pruning writes a step that names the first point, and then deletes each name below that point's oldest range, which takes what killed runs left too. A survey goes back from the last step for as long as the files are there,
 and slots with no range in that stretch are copied. The first copy, resuming, a gap and a lost file are therefore one case.
 
+## What was measured
+
+These are single runs of a development build. Four servers, of which one was a `mixed` liar, the command and the load shared four cores of a machine whose load was over 100. Values had 8 B, and the stores were in memory.
+So the rates say little, and only the memory and the first keys can be compared between the sizes.
+
+| | 200,000 keys | 2,000,000 keys |
+|---|---|---|
+| The first key of `list`, and of `changes` | 0.25 s, 0.26 s | 0.15 s, 0.24 s |
+| A backup, and its peak memory | 3.1 s, 142 MB | 19.8 s, 195 MB |
+| One that was killed after 8 s | Not run | Kept 37 of 86 MB, and ended in 8.0 s more |
+| `--follow --every 10s` beside 5,000 puts a second | 139 MB, no point skipped | 128 MB, no point skipped |
+| A put's p99 without it, and with it | 38 and 31 ms | 22 and 21 ms |
+| A restore of 157,000 keys more, which gave the same export | 13 s, 180 MB | 158 s, 190 MB |
+| The import, for comparison | 9 s | 137 s |
+
+In two steps under that load, the first round read about 60,000 keys in 0.9 s, and the rounds from the third on took under 50 ms in all.
+
+Another run recorded 18,164 payments by a script, with a long list for each payer, keys that expired, a `mixed` liar and a grace of 20 s. A reader's backup added a point every 3 s through its own kill, a server's kill, an added group, a rotation and a pause that outlasted the grace.
+It skipped none. Fifteen of its 43 points were restored. In each, the balances and the lists agreed with the payments that it held, and those included all that had been confirmed before its time and none that began after it.
+
+## Wrong guesses
+
+- **That a test of an old status record needed one wait for the watermark.** Its mutant survived until the test waited twice, probably because a commit that is sent again takes a ballot ahead of the clocks.
+- **That a group would refuse to serve between the copying back of its disks and `cluster restore`.** On unmarked copies it serves, and a backup that follows adds points which still have the erased writes. It copies every key again once the restore is declared.
+
 ## What is left of the plan
 
 - **Speed.** Nothing was measured on a release build or a quiet machine. The targets are 250,000 keys a second for each group, a restore at 80% of plain puts, and a put's p99 at most half higher at 40,000 writes a second. A step's burst is the likeliest miss, and could be paced over the interval.
