@@ -189,3 +189,16 @@ The table has what the traces of some stalls show. Seeds below 10300000 ran on c
 | 10380134 | Beside a dead member, newcomers call an old member `unverified` that is no liar. Why is not known |
 | 10274431, 10323953, 10355581, 10370401, and 10301346 with `--eras` | Merges around a switch wait for each other. `status` gives mostly `following` and `comparing`, which name no cause |
 | 10271337 and 10271599, with `--eras` | A copied top from before a restore stayed undecided, and `status` names its key. Why no writer decided it is not known |
+
+## The sweep from seed 57000000
+
+These ran after [the fixes of an absent key's horizon](bugs/erasure-outruns-its-horizon.md), and before restores closed a namespace. The last three rows also had the fixes of restored locks and of uncounted lies.
+
+| Seeds | Failed |
+|---|---|
+| 12,000 from 57000000 | 57000440 and 57011153, in which merges did not end. 57002458, in which a reader waited for a writer. 57004580, in which the bank's last audit met locks |
+| 4,000 from 57100000, with `--eras` | 57100309, in which an era was not completed |
+| 3,000 from 57200000 | None |
+| 30,000 from 57300000, with `--model` | None |
+
+All five are stalls, and fail with the same message on 0.4.1. None was traced.
