@@ -45,6 +45,11 @@ A pop that finds an element pays for that snapshot, unless the lookout has just 
 Eighteen callers took about 2,000 elements through three gateways, by `BLMOVE`, `BLPOP` and `BRPOP` of two keys. There were two groups and a liar, and two of the gateways were killed or frozen eight times in all.
 In three runs, no element was lost, given twice or invented.
 
+## Dramatiq needs `KEYS`
+
+Its test passed 19 times in 20. One call in a thousand tidies up, and calls `KEYS` inside the script if any process has been silent for a minute, which a fresh cluster in CI never shows.
+A listing reads the whole namespace and is no snapshot, so a script can't have one. The manual gives a broker whose script names those keys, and the test now tidies up at every call. The stock broker does not work.
+
 ## Valkey's tests
 
 Of the 126 in `unit/type/list` and `unit/type/zset` that name a blocking pop, 113 pass, as do the twelve in `unit/scripting` that do not use `FUNCTION`. Three failed at first for real causes:

@@ -116,6 +116,21 @@ class Queues(unittest.TestCase):
     def test_dramatiq(self) -> None:
         self.run_jobs("dramatiq jobs --processes 1 --threads 2", self.jobs.dramatiq_job.send)
 
+    def test_dramatiq_gives_back_a_dead_workers_job(self) -> None:
+        queue, record, run = "default", self.jobs.RECORD, str(uuid.uuid4())
+        dead = self.jobs.recipe["quorate_broker"](url=self.jobs.URL, namespace=run)
+        message = dead.enqueue(self.jobs.dramatiq_job.message("run", "name"))
+        self.assertEqual(dead.do_fetch(queue, 1), [message.encode()])
+        # Many others have stopped before it.
+        beats = f"{run}:__heartbeats__"
+        record.zadd(beats, {dead.broker_id: 2} | {f"worker{it}": 1 for it in range(1100)})
+        options = {"url": self.jobs.URL, "namespace": run, "maintenance_chance": 1_000_000}
+        live = self.jobs.recipe["quorate_broker"](**options)
+        for _ in range(5):
+            live.do_fetch(f"{queue}.DQ", 1)
+        self.assertEqual(live.do_fetch(queue, 1), [message.encode()])
+        self.assertEqual(record.zrange(beats, 0, -1), [live.broker_id.encode()])
+
 
 if __name__ == "__main__":
     unittest.main(warnings="ignore")
