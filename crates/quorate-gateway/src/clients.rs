@@ -101,16 +101,22 @@ pub(crate) mod tests {
 
     /// Clients of a cluster whose servers never answer, and those servers.
     pub(crate) fn of_silent_servers(role: Role, count: usize) -> (Clients, impl Sized) {
-        let silent = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        of_silent_groups(role, count, 1)
+    }
+
+    pub(crate) fn of_silent_groups(role: Role, count: usize, groups: u8) -> (Clients, impl Sized) {
+        let bind = |_| std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let silent = Vec::from_iter((0..4 * groups).map(bind));
         let node = |at: u8| Node {
             name: format!("s{at}"),
-            provider: format!("p{at}"),
+            provider: format!("p{}", at % 4),
             address: silent[usize::from(at)].local_addr().unwrap().to_string(),
             key: SecretKey::from_seed([at; 32]).public(),
         };
         let operator = SecretKey::from_seed([9; 32]);
         let cluster = Cluster { operator: operator.public(), nonce: 0 };
-        let map = Map::sign(first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap(), &operator);
+        let nodes = Vec::from_iter((0..4 * groups).map(node));
+        let map = Map::sign(first_map(cluster, 1, &nodes).unwrap(), &operator);
         let access = Owner::create(&cluster, &operator).unwrap().issue(role, None);
         let clients = Clients::open(&map.unwrap(), &access, &Options::default(), count).unwrap();
         (clients, silent)

@@ -64,6 +64,8 @@ pub(crate) struct Transaction {
     is_bare: bool,
     /// Whether its commands come from several transactions.
     pub(crate) is_merged: bool,
+    /// Whether it is merged only to keep its connection's order.
+    pub(crate) is_wave: bool,
     /// Whether it has absorbed an `EXEC`.
     has_exec: bool,
     /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any
@@ -167,9 +169,9 @@ impl Transaction {
         self.keys.iter_mut().for_each(|key| key.is_locked = true);
     }
 
-    /// Whether it may have to take turns with the writes of a key.
-    pub(crate) fn may_lock(&self) -> bool {
-        self.may_write() || self.keys.iter().any(|key| key.is_locked)
+    /// Whether its first run locks any key.
+    pub(crate) fn locks(&self) -> bool {
+        self.keys.iter().any(|key| key.is_locked)
     }
 
     /// Takes its own reply from those of a transaction that has absorbed it.

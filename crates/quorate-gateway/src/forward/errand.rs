@@ -14,7 +14,7 @@ use quorate_client::{Id, TransactionId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::homes::Route;
+use super::homes::{Kind, Route};
 use super::link::Sent;
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::budget::Reservation;
@@ -82,17 +82,18 @@ impl Errand {
             &self.operation,
         ) {
             (Some(trip), _) => Ok(self.follow(homes.clone(), trip, latest).boxed()),
-            (None, Operation::Call(Call::Transact(it), _)) if it.may_lock() && !it.may_update() => {
-                Ok(self.stay(homes.clone(), latest).boxed())
-            }
-            (None, Operation::Call(Call::Transact(it), _)) if it.is_merged && !it.may_lock() => {
+            (None, Operation::Call(Call::Transact(it), _)) if it.may_update() => Err(self),
+            (None, Operation::Call(Call::Transact(it), _)) if it.is_merged && !it.locks() => {
                 Ok(self.read(homes.clone()).boxed())
+            }
+            (None, Operation::Call(Call::Transact(it), _)) if it.may_write() || it.locks() => {
+                Ok(self.stay(homes.clone(), latest).boxed())
             }
             _ => Err(self),
         }
     }
 
-    /// Runs merged reads here, with no lock. If their keys keep changing, it locks them as a write would, and so at
+    /// Runs merged commands that are likely only to read here, with no lock. If their keys keep changing, it locks them as a write would, and so at
     /// their home. Locks that every gateway took for itself would hold up the home, and fail its writes.
     async fn read(mut self, homes: Arc<Homes>) -> Result<Found, Self> {
         let Operation::Call(Call::Transact(transaction), room) = &mut self.operation else {
@@ -101,7 +102,10 @@ impl Errand {
         let (call, clients) = (Call::Transact(transaction.clone()), homes.settings.clients.clone());
         let has_time = || Instant::now() + homes.settings.timeout / 8 < self.deadline;
         match call.run(clients, self.deadline, room.another()).await {
-            Err(failure) if failure.is_timeout && has_time() => transaction.lock_reads(),
+            // A script that has only read so far may have written this time.
+            Err(it) if it.is_timeout && !it.outcome_unknown && has_time() => {
+                transaction.lock_reads()
+            }
             found => return Ok(found),
         }
         self.send(&homes)?.await
@@ -146,12 +150,13 @@ impl Errand {
             Operation::Update(it) | Operation::Overwrite(it)
                 if !it.writes_once && it.shortage.is_none() =>
             {
-                homes.route([&self.key].into_iter(), false)
+                homes.route([&self.key].into_iter(), Kind::Update)
             }
             Operation::Call(Call::Transact(it), _)
-                if it.bytes() <= MAX_FORWARDED && it.may_lock() =>
+                if it.bytes() <= MAX_FORWARDED && (it.may_write() || it.locks()) =>
             {
-                homes.route(it.keys(), !it.may_update())
+                let kind = if it.is_wave { Kind::Wave } else { Kind::Transaction };
+                homes.route(it.keys(), if it.may_update() { Kind::Update } else { kind })
             }
             _ => None,
         }

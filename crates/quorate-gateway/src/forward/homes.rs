@@ -1,7 +1,8 @@
 //! Chooses each hot key's home. Gateways that choose differently lose only speed.
 //!
 //! The groups of servers are dealt to the roster's gateways in turn. Each is the home of its groups' hot keys,
-//! and the next stands in while it does not answer. A gateway that has met no rival reads no roster, and dials nobody.
+//! and the next stands in while it does not answer. A wave ties unrelated keys together, so while waves have hot keys
+//! of several groups, the first gateway is the home of all. A gateway that has met no rival reads no roster, and dials nobody.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -17,6 +18,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use quorate_client::{Client, Id, Map};
+use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -38,6 +40,18 @@ const BATCH: usize = 256;
 /// All gateways together send a home no more followers than this at a time.
 const FOLLOWERS: usize = 2048;
 
+/// How long all hot keys share one home, after a wave has had some of several groups.
+const TIED_FOR: Duration = Duration::from_secs(5);
+
+/// What is to be routed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Update,
+    Transaction,
+    /// The transaction of several commands that only their connection's order ties together.
+    Wave,
+}
+
 pub(crate) struct Homes {
     pub(super) settings: Settings,
     state: Mutex<State>,
@@ -55,6 +69,7 @@ struct State {
     routes: Option<Routes>,
     /// A bit for each of the last 64 transactions, which is set if that had a hot key.
     recent: u64,
+    tied_until: Option<Instant>,
 }
 
 pub(super) struct Route {
@@ -120,20 +135,28 @@ impl Homes {
     pub(super) fn route<'a>(
         &self,
         names: impl Iterator<Item = &'a Bytes>,
-        is_transaction: bool,
+        kind: Kind,
     ) -> Option<Route> {
         let gateways = self.others.load(Relaxed) + 1;
-        let (State { hot, routes, recent }, now) = (&mut *self.state(), Instant::now());
+        let (State { hot, routes, recent, tied_until }, now) = (&mut *self.state(), Instant::now());
         let routes = routes.as_ref()?;
-        let mut ids = names.map(|name| routes.namer.id(name)).peekable();
-        let first = *ids.peek()?;
-        let hottest = hot.hottest(ids, now);
+        let ids = SmallVec::<[Id; 8]>::from_iter(names.map(|name| routes.namer.id(name)));
+        let (first, is_transaction) = (*ids.first()?, kind != Kind::Update);
+        let hottest = hot.hottest(ids.iter().copied(), now);
+        if let (Kind::Wave, Some(hottest)) = (kind, hottest) {
+            let group = |id| routes.map.layout.group_of(id);
+            if ids.iter().any(|id| group(id) != group(&hottest) && hot.get(*id).is_some()) {
+                *tied_until = Some(now + TIED_FOR);
+            }
+        }
+        let is_tied = tied_until.is_some_and(|until| now < until);
+        let home_of = |id| if is_tied { routes.first_from(0) } else { routes.home_of(id) };
         if is_transaction {
             *recent = *recent << 1 | u64::from(hottest.is_some());
         }
         let Some(id) = hottest else {
             let follows = is_transaction && recent.count_ones() >= FOLLOWED;
-            let link = follows.then(|| routes.home_of(first))??;
+            let link = follows.then(|| home_of(first))??;
             let room = (FOLLOWERS / gateways).min(BATCH);
             return (link.jobs() < room).then_some(Route { key: first, is_hot: false, link });
         };
@@ -142,7 +165,7 @@ impl Homes {
         if !is_transaction && (key.is_declined || !key.is_transacted && gateways < CROWD) {
             return None;
         }
-        let home = routes.home_of(id);
+        let home = home_of(id);
         if home.is_none() {
             hot.host(id, self.settings.nonce, now);
         }

@@ -19,7 +19,7 @@ use super::lease::TERM;
 use super::pipe::Pipe;
 use super::{Ending, Homes, Lease, Origin, PROTOCOL, Request, Response, Settings};
 use crate::action::Value;
-use crate::clients::tests::of_silent_servers;
+use crate::clients::tests::of_silent_groups;
 use crate::store::{Done, Operation, Queue, Store};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -48,7 +48,11 @@ async fn invent_values(listener: TcpListener, key: SecretKey) -> std::io::Result
 
 /// A gateway with a credential of `role`, and a new lease.
 fn gateway(role: Role) -> (Arc<Homes>, impl Sized) {
-    let (clients, silent) = of_silent_servers(role, 1);
+    gateway_of(role, 1)
+}
+
+fn gateway_of(role: Role, groups: u8) -> (Arc<Homes>, impl Sized) {
+    let (clients, silent) = of_silent_groups(role, 1, groups);
     let access = clients.access.clone();
     let (renewals, clients) = watch::channel(Arc::new(clients));
 

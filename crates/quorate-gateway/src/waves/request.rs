@@ -126,7 +126,9 @@ impl Request {
 
     /// An empty transaction for a wave that begins with it.
     pub(super) fn for_merging(&self) -> Transaction {
-        self.transaction().unwrap_or(&Transaction::default()).for_merging()
+        let mut wave = self.transaction().unwrap_or(&Transaction::default()).for_merging();
+        wave.is_wave = true;
+        wave
     }
 
     /// Adds it to a wave's transaction, if that has room. Returns whether it did.

@@ -17,11 +17,11 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::{PATIENCE, gateway};
+use super::{PATIENCE, gateway, gateway_of};
 use crate::budget::{Account, Budget};
 use crate::call::Call;
 use crate::forward::errand::Errand;
-use crate::forward::homes::Links;
+use crate::forward::homes::{Kind, Links};
 use crate::forward::pipe::Pipe;
 use crate::forward::{Finish, Homes, Job, PROTOCOL, Request, Response};
 use crate::guest::{Proposal, Question};
@@ -235,10 +235,29 @@ async fn a_transaction_that_waits_at_its_origin_goes_home_once_its_key_is_hot() 
 async fn cold_transactions_follow_only_while_many_are_hot() {
     let (scene, _kept) = Scene::new().await;
     let goes = |name: &'static str, is_transaction| {
-        scene.homes.route([&Bytes::from(name)].into_iter(), is_transaction).is_some()
+        let kind = if is_transaction { Kind::Transaction } else { Kind::Update };
+        scene.homes.route([&Bytes::from(name)].into_iter(), kind).is_some()
     };
     assert!(!goes("k", false), "an update takes its turn among so few gateways");
     assert!(goes("k", true) && goes("k", false) && !goes("cold", true));
     assert!((0..8).all(|_| goes("k", true)) && goes("cold", true) && !goes("cold", false));
     assert!(!(0..64).all(|_| goes("cold", true)));
+}
+
+#[tokio::test]
+async fn hot_keys_share_one_home_while_waves_tie_their_groups_together() {
+    let ((homes, _kept), mut links) = (gateway_of(Role::Writer, 2), Links::new());
+    let other = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // This gateway is the first, and the other is the home of the second group.
+    homes.draw_routes(&[0, 1].map(|nonce| (nonce, other.local_addr().unwrap())), &mut links);
+    let names = Vec::from_iter((0..40).map(|key| Bytes::from(key.to_string())));
+    for name in &names {
+        let id = homes.settings.client().id(name);
+        homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
+    }
+    let any_leaves =
+        || names.iter().any(|it| homes.route([it].into_iter(), Kind::Transaction).is_some());
+    homes.route(names.iter(), Kind::Transaction);
+    assert!(any_leaves());
+    assert!(homes.route(names.iter(), Kind::Wave).is_none() && !any_leaves());
 }
