@@ -3,7 +3,7 @@
 
 use quorate_protocol::formats::messages::{Ask, Recall, Round};
 use quorate_protocol::record::Fingerprint;
-use quorate_protocol::wire::{Reply, Request, RequestId};
+use quorate_protocol::wire::{LONGEST_HOLD, Reply, Request, RequestId};
 
 use crate::keys::KEY;
 
@@ -22,7 +22,7 @@ pub fn after(request: &Request) -> Vec<Request> {
     match request {
         Request::Hello { .. } => vec![Request::Clock { request: REQUEST }],
         Request::Write { .. } => {
-            [true, false].map(|is_on| Request::Hold { request: REQUEST, is_on }).into()
+            [LONGEST_HOLD, 0].map(|time| Request::Hold { request: REQUEST, time }).into()
         }
         Request::Ask(_, Ask::Prepare(prepare)) => about(prepare.ballot),
         Request::Lookup { lookup, .. } => lookup.prepare.map_or(Vec::new(), |it| about(it.ballot)),
