@@ -51,6 +51,8 @@ A snapshot locks the keys that keep changing. Taken at 16 gateways, such locks m
 | Send a wave home if it has keys that are known to be hot | Most such waves need no lock, and reads would keep keys hot for ever |
 | Try without locks, and go to the home only if that fails | Chosen. A merged snapshot gives up where it would have locked, and starts again as a transaction that locks its keys |
 
+With 16 gateways, 1,100 writers of three keys and 200 connections that pipelined their `GET`s, three runs of 10 s had no error. With locks at each reader's gateway, each had 500 to 1,400.
+
 A reader's credential can't lock, so its wave is halved until at most one key keeps changing. A lone `MGET` still locks at its own gateway.
 
 ## What went wrong on the way
@@ -59,8 +61,25 @@ A reader's credential can't lock, so its wave is halved until at most one key ke
 - With no assured size, 48 callers' `ERASE k` and `MSET k` ran apart, and refused each other. With eight commands assured, 3,000 connections overran the timeout together. So eight are assured until the gateway has twice its limit in flight.
 - The first version let a wave grow only after one of its full size. Alternating reads and writes then stayed at one command for ever, since a wave of two has only one write.
 
+## Homes
+
+A wave ties unrelated keys together, so under a Zipf load nearly every wave has hot keys of every group. Each went to the home of its hottest key, and the homes contended. With two groups, four gateways and 256 connections of eight callers,
+four runs of 8 s had 263 to 4,665 errors, where unordered pipelines had none. So for 5 s after such a wave, a gateway sends all hot keys to the first home. Two runs then had no error. One home now carries all of that load.
+
 ## Cost
 
-The emulation above kept a fifth to a half of the unordered rate.
+These are rough: test builds on four cores of a very busy machine, with f = 3, one gateway, no liars and a round trip of 5 ms. Each cell is the median of three alternating runs of 3 s, in operations a second. No run had an error.
+
+| Load | Ordered | Unordered | Ratio |
+|---|---|---|---|
+| Five gets to a put, on 256 unpipelined connections | 10,200 | 9,800 | 1.0 |
+| The same from 256 callers on one connection | 3,160 | 8,610 | 0.37 |
+| The same, Zipf | 3,330 | 5,210 | 0.64 |
+| Five gets to a payment, from 256 callers on one connection | 1,290 | 1,390 | 0.93 |
+| 4,096 gets in flight on one connection | 28,200 | 80,700 | 0.35 |
+| 2,048 puts in flight on one connection | 3,820 | 14,200 | 0.27 |
+
+**At saturation it is far worse.** With f = 1, four gateways and 4,096 callers on eight connections, waves served 4,600 to 7,000 operations a second, against 64,000. A write then waits for one wave and runs in the next, and each took about half of the timeout.
+So 1% to 11% of the calls failed, nearly all as `NOTAPPLIED`, where unordered pipelines failed none. Only cheaper waves will mend that.
 
 Mixed waves lock the keys that they only read, once those are over 32. A wave of over 16 keys also takes two rounds to learn its values' sizes. Both could go.
