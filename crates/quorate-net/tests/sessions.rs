@@ -285,10 +285,17 @@ fn busy_sessions_take_turns_within_the_budget() {
         pair.open();
         std::mem::replace(&mut pair.client, Side::new(2, Limits::default()))
     });
-    for client in &mut clients {
-        (0..400).for_each(|request| client.endpoint.send(NODE, &Request::Status { request }));
-        client.endpoint.flush();
-    }
+    let mut ask = || {
+        for client in &mut clients {
+            (0..400).for_each(|request| client.endpoint.send(NODE, &Request::Status { request }));
+            client.endpoint.flush();
+        }
+    };
+    // Until it has asked for much, a session counts as busy only in its first 100 ms.
+    ask();
+    pair.until(|pair| pair.server.events.len() == 1200);
+    pair.server.events.clear();
+    ask();
     let mut turns = Vec::new();
     pair.until(|pair| {
         assert!(pair.server.events.len() <= 4);
