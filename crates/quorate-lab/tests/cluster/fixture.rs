@@ -1,4 +1,5 @@
 use std::fs;
+use std::net::TcpStream;
 use std::ops::{Deref, DerefMut, Range};
 use std::path::Path;
 use std::sync::LazyLock;
@@ -91,6 +92,17 @@ impl Fixture {
 
     pub fn status(&mut self, name: &str) -> Option<Status> {
         Some(self.statuses(Duration::from_secs(1)).remove(name)?.1)
+    }
+
+    /// Also waits until a replica listens. A client fails at once if too many refuse it.
+    pub fn revive(&mut self, name: &str) -> anyhow::Result<()> {
+        self.rig.revive(name)?;
+        let (node, began) = (self.nodes().into_iter().find(|it| it.name == name), Instant::now());
+        while node.as_ref().is_some_and(|node| TcpStream::connect(node.address).is_err()) {
+            anyhow::ensure!(began.elapsed() < PATIENCE, "{name} does not listen");
+            thread::sleep(Duration::from_millis(5));
+        }
+        Ok(())
     }
 
     /// Calls `holds` until it does. No process may end meanwhile.

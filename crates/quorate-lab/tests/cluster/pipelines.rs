@@ -116,9 +116,12 @@ impl Load {
     fn advance(&self, cluster: &mut Fixture, pipelines: usize) {
         let counts = || self.callers.each_ref().map(|(_, count)| count.load(Relaxed));
         let before = counts();
-        cluster.eventually("every caller is served", |_| {
-            counts().iter().zip(before).all(|(now, before)| *now >= before + pipelines)
-        });
+        // Each ten have a limit of their own, which only a hang can reach.
+        for served in (10..pipelines).step_by(10).chain([pipelines]) {
+            cluster.eventually("every caller is served", |_| {
+                counts().iter().zip(before).all(|(now, before)| *now >= before + served)
+            });
+        }
     }
 }
 

@@ -8,6 +8,8 @@ use quorate_lab::chaos::disks;
 use quorate_protocol::storage::Commit;
 use quorate_store::Options;
 
+use quorate_lab::cluster::Rig;
+
 use crate::fixture::{Fixture, PATIENCE, expect_all, name, put_all, value};
 
 fn file(dir: &Path, prefix: &str) -> PathBuf {
@@ -52,7 +54,8 @@ fn a_peers_segment_never_helps_to_hide_a_write() {
         if replaces {
             fs::rename(&own, &aside).unwrap();
         }
-        cluster.revive(&victim.name).unwrap();
+        // It exits at once, so it may never listen.
+        Rig::revive(&mut cluster, &victim.name).unwrap();
         cluster.revive(&ignorant.name).unwrap();
         let hasty = cluster.client().with_timeout(Duration::from_secs(1));
         let found = hasty.get(name(0)).wait().ok();
