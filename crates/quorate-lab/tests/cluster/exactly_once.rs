@@ -211,11 +211,15 @@ fn a_script_of_unknown_outcome_is_called_so_and_never_run_again() {
     let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
     let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
     let increment = |key: &str| eval("return redis.call('INCR', KEYS[1])", &[key]);
-    cluster.eventually("a script takes effect after its reply", |cluster| {
+    // One wave is in flight, and only about one stall in four meets it as it commits.
+    let has_happened = (0..60).any(|_| {
+        cluster.tend().unwrap();
         let (client, mut is_seen) = (cluster.client(), false);
         _ = increment("first").exec(&mut connection);
-        for (key, code) in stall_under_way(cluster, &mut connection, increment) {
-            match (code.as_deref(), client.settle(&key).wait().unwrap().as_deref()) {
+        let codes = stall_under_way(&cluster, &mut connection, increment);
+        let settles = Vec::from_iter(codes.iter().map(|(key, _)| client.settle(key)));
+        for ((_, code), settle) in codes.iter().zip(settles) {
+            match (code.as_deref(), settle.wait().unwrap().as_deref()) {
                 (None, Some(b"1")) | (Some("NOTAPPLIED" | "UNKNOWN"), None) => {}
                 (Some("UNKNOWN"), Some(b"1")) => is_seen = true,
                 other => panic!("{other:?}"),
@@ -223,6 +227,7 @@ fn a_script_of_unknown_outcome_is_called_so_and_never_run_again() {
         }
         is_seen
     });
+    assert!(has_happened, "no script took effect after its reply");
 }
 
 #[test]

@@ -5,10 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quorate_lab::chaos::disks;
+use quorate_lab::cluster::Rig;
 use quorate_protocol::storage::Commit;
 use quorate_store::Options;
-
-use quorate_lab::cluster::Rig;
 
 use crate::fixture::{Fixture, PATIENCE, expect_all, name, put_all, value};
 
