@@ -13,5 +13,6 @@ After the first reboot, both stayed `Unproven` for the minute that the test wait
 
 ## Not known
 
-The merge probably has records to fetch, and is refused because under an eighth of the reserve is left. Nobody has shown that, or found what let the log take 15 MB of the reserve, where writes from peers should stop at half.
+The merge probably has records to fetch, and is refused because under an eighth of the reserve is left. Nobody has shown that.
+Identity writes of a sole tenant may take three quarters of the reserve. So this may be [a spent overdraft](spent-overdraft-stops-reads-and-merges.md) with no hostile writer: the two members with room accepted more of the bursts than the others could repeat.
 Adding space should end the stall, but that was not tried. No test shows the bug on purpose.
