@@ -107,6 +107,9 @@ impl World {
     /// Signs the charter that ends a closure. It has lost no record, so it lets in whom it did before.
     pub fn reopen(&mut self) {
         self.env.count("era: namespace reopened");
+        if matches!(self.owner.stage, Stage::Completing { .. }) {
+            self.env.count("era: overtaken by a recovery");
+        }
         let (era, eras) = (self.next_era(), &self.owner.eras);
         let charter = eras.charter().clone().reopen(eras.unanswered().iter().map(|it| (*it, era)));
         self.sign_charter(Charter { era, ..charter });

@@ -85,7 +85,9 @@ fn eras_lock_out_the_thief_and_lose_nothing() {
     for path in [
         "bank: a restore may have erased a write",
         "era: complete",
+        "era: erased charter returned",
         "era: group restored",
+        "era: namespace reopened",
         "era: overtaken by a recovery",
         "era: rotation finished",
         "thief: signed what must not count",

@@ -20,6 +20,9 @@ pub enum Hitch {
     LateLeaver,
     /// The voters restart before the newcomer merges.
     Restart,
+    /// The newcomer loses its disk once it has merged, and the member that left has gone.
+    #[cfg(test)]
+    LostHeir,
 }
 
 /// A, B and D save a put, and D is replaced before they have each other's receipts. A reader needs no writer.
@@ -33,6 +36,8 @@ pub fn last_put(world: &mut World, hitch: Hitch) {
     world.stop_user(0);
     match hitch {
         Hitch::None => {}
+        #[cfg(test)]
+        Hitch::LostHeir => {}
         Hitch::LateLeaver => {
             world.process(Host::Server(D)).paused_until =
                 world.env.now + world.plan.replica.passes.period
@@ -49,6 +54,12 @@ pub fn last_put(world: &mut World, hitch: Hitch) {
             world.expect(world.is_idle(), "the second put was not saved");
         }
         Hitch::Restart => world.kill(&[A, B, D]),
+        #[cfg(test)]
+        Hitch::LostHeir => {
+            world.demand("the newcomer votes", |it| it.servers[&NEWCOMER].serves().is_some());
+            world.stop_server(D);
+            world.replace_disk(NEWCOMER, None);
+        }
         Hitch::None | Hitch::LateLeaver => {}
     }
     (0..world.users.len()).for_each(|user| world.stop_user(user));
@@ -58,4 +69,10 @@ pub fn last_put(world: &mut World, hitch: Hitch) {
         world.submit(reader, 0, Get, PATIENCE);
         world.expect_idle(reader, "a reader waits for a writer");
     });
+}
+
+#[test]
+#[should_panic(expected = "a reader waits for a writer")]
+fn known_issue_a_saved_write_needs_a_writer_if_its_voters_heir_loses_its_disk() {
+    super::passes(|world| last_put(world, Hitch::LostHeir));
 }
