@@ -10,22 +10,25 @@ fn backup(cluster: &TestCluster, here: &Path, arguments: &str) -> Output {
 }
 
 /// The bytes of the parts that no other backup shares.
-fn own_bytes(directory: &Path) -> u64 {
+pub fn own_bytes(directory: &Path) -> u64 {
     let sizes = files(directory, "part-").into_iter().map(|part| part.metadata().unwrap());
     sizes.filter(|part| part.nlink() == 1).map(|part| part.len()).sum()
 }
 
-/// Makes a backup on which another would store nothing. The last ten seconds' writes are always read again.
-fn settled_backup(cluster: &TestCluster, here: &Path, name: &str) {
-    let began = Instant::now();
+/// Makes a backup on which another would store nothing, and gives what it said. The last ten seconds' writes are
+/// always read again.
+pub fn settled_backup(cluster: &TestCluster, here: &Path, arguments: &str) -> String {
+    let (began, name) = (Instant::now(), arguments.split(' ').next().unwrap());
     loop {
-        succeeds(backup(cluster, here, name));
-        if files(&here.join(name), "part-0000000001").is_empty() {
-            return;
+        let said = succeeds(backup(cluster, here, arguments));
+        let next = succeeds(backup(cluster, here, &format!("probe --base {name}")));
+        fs::remove_dir_all(here.join("probe")).unwrap();
+        if next.contains("stores 0 changes") {
+            return said;
         }
         fs::remove_dir_all(here.join(name)).unwrap();
         assert!(began.elapsed() < 4 * cluster::PATIENCE, "the watermark is stuck");
-        std::thread::sleep(Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(3));
     }
 }
 
@@ -50,17 +53,15 @@ fn each_backup_of_a_chain_restores_alone_to_its_own_state() {
     client.delete("user/2").wait().unwrap();
     futures_executor::block_on(client.expire("user/3", Some(Duration::from_secs(3600)))).unwrap();
     let second = contents(&old);
-    assert!(succeeds(backup(&old, here, "1 --base 0")).contains("stores 4 changes"));
+    assert!(settled_backup(&old, here, "1 --base 0").contains("stores 4 changes"));
     assert!(own_bytes(&here.join("1")) < full / 100);
 
     // Both go back to values that the first backup's parts still have.
     client.put("user/1", "balance 1").wait().unwrap();
     client.put("user/2", "balance 2").wait().unwrap();
     client.delete("created").wait().unwrap();
-    for (name, base) in [("2", "1"), ("3", "2")] {
-        succeeds(backup(&old, here, &format!("{name} --base {base}")));
-        assert!(own_bytes(&here.join(name)) < full / 100);
-    }
+    assert!(settled_backup(&old, here, "2 --base 1").contains("stores 3 changes"));
+    assert!(succeeds(backup(&old, here, "3 --base 2")).contains("stores 0 changes"));
     delete_all(&old);
     succeeds(backup(&old, here, "4 --base 3"));
 

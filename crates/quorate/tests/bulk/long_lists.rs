@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quorate_client::collections::{self, Data, List};
 
+use super::incremental::{own_bytes, settled_backup};
 use super::*;
 
 /// It takes over 17 MB.
@@ -22,12 +23,15 @@ fn a_list_that_is_longer_than_a_part_is_backed_up_and_restored() {
         client.put_whole(name, long_list(name)).wait().unwrap();
     }
     succeeds(quorate(&old, here, "backup-key key"));
-    succeeds(quorate(&old, here, "backup first --recipient key.pub"));
+    settled_backup(&old, here, "first");
     succeeds(quorate(&new, here, &format!("restore first --identity key{}", signer(&old))));
     assert!(contents(&new) == contents(&old));
 
     client.put_whole("changed", long_list("other")).wait().unwrap();
     succeeds(quorate(&old, here, "backup second --base first --recipient key.pub"));
+    // That is the one list, and a hundredth more.
+    let stored = own_bytes(&here.join("second"));
+    assert!((17_500_000..17_675_000).contains(&stored), "{stored}");
     let restore = format!(
         "restore second --overwrite --allow-other-namespace --identity key{}",
         signer(&old)
@@ -114,4 +118,27 @@ fn a_conditional_put_of_a_list_is_refused_only_for_what_the_key_holds() {
     loader.put_if(entry, is_absent).and_then(|()| loader.drain()).unwrap();
     assert!(loader.take_refused().is_empty());
     assert!(client.get_whole("k").wait().unwrap().0 == Some(list));
+}
+
+#[test]
+fn a_list_that_lacks_a_page_fails_a_check_and_a_restore_before_it_writes() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let (client, here) = (old.client(), new.dir.path());
+    let list = Data::List(vec![vec![1; 10_000]; 50]).encode().unwrap();
+    client.put_whole("list", list).wait().unwrap();
+    let mut scan = client.scan().with_hidden_keys();
+    let mut entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+    let page = entries.find(|it| it.name != b"list" && it.value.len() >= 10_000);
+    client.delete(page.unwrap().name).wait().unwrap();
+    client.put("sound", "1").wait().unwrap();
+    succeeds(quorate(&old, here, "backup-key key"));
+    succeeds(quorate(&old, here, "backup b --recipient key.pub"));
+    for verb in ["check-backup", "restore"] {
+        let line = format!("{verb} b --identity key{}", signer(&old));
+        fails(quorate(&new, here, &line), "--skip-unreadable");
+        assert!(contents(&new).is_empty());
+        let said = succeeds(quorate(&new, here, &(line + " --skip-unreadable")));
+        assert!(said.contains("Left out 1 unreadable record"), "{said}");
+    }
+    assert_eq!(contents(&new), [(b"sound".into(), b"1".into())].into());
 }
