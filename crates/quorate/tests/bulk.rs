@@ -57,6 +57,12 @@ fn quorate(cluster: &TestCluster, directory: &Path, arguments: &str) -> Output {
     command(cluster, directory, arguments).output().unwrap()
 }
 
+/// Sets the command's wall clock off by `shift`, such as `-1h`.
+fn shift_clock<'a>(command: &'a mut Command, shift: &str) -> &'a mut Command {
+    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+    command.env("FAKETIME", shift).env("DONT_FAKE_MONOTONIC", "1")
+}
+
 fn credential_file(cluster: &TestCluster) -> PathBuf {
     quorate_client::ClientConfig::load(&cluster.config()).unwrap().credential_file
 }

@@ -106,7 +106,7 @@ pub struct Increment {
 
 impl Increment {
     /// Reads the changes into encrypted files. It fails with [`Unavailable::Gap`] if the servers no longer have
-    /// them all.
+    /// them all, and with an error if this machine's clock is far from theirs.
     pub fn take(
         client: &Client,
         settings: &Settings,
@@ -116,7 +116,8 @@ impl Increment {
         let rounds = Rounds::new(client, settings, Some(Base::new(client, since)));
         match rounds.and_then(|mut rounds| rounds.run(progress).map(|()| rounds)) {
             Ok(rounds) => {
-                let (floor, time) = (rounds.raise(&since.floor), rounds.began_at);
+                let time = rounds.began_at.max(rounds.times.clone()?.later);
+                let floor = rounds.raise(&since.floor);
                 let (mark, given) = (Mark::new(floor, Vec::new()), since.given.clone());
                 Ok(Ok(Self { rows: Rows::new(client, rounds)?, mark, given, time }))
             }
@@ -124,7 +125,7 @@ impl Increment {
         }
     }
 
-    /// Its instant, by this machine's clock.
+    /// Its instant, by the later of this machine's clock and the servers'.
     pub fn time(&self) -> Micros {
         self.time
     }
@@ -164,13 +165,12 @@ impl Increment {
         } else {
             locked.push(id);
         }
-        let Rows { client, gets, clock_error, .. } = &self.rows;
+        let Rows { client, gets, .. } = &self.rows;
         let answer = gets.decisions.resolve(id, copied).map_err(Error::NotApplied)?;
         let is_users = matches!(answer.name, Some((Space::User, _)));
-        match (Entry::of(&Direct(client), id, answer)?, clock_error) {
-            (Some(Entry { deadline: Some(_), .. }), Some(error)) => Err(error.clone()),
-            (Some(entry), _) => Record::of(client, entry),
-            (None, _) => Ok(is_users.then_some(Record::Absent)),
+        match Entry::of(&Direct(client), id, answer)? {
+            Some(entry) => Record::of(client, entry),
+            None => Ok(is_users.then_some(Record::Absent)),
         }
     }
 }

@@ -111,6 +111,12 @@ impl<'a> Rounds<'a> {
     ) -> Result<Self, Stop> {
         let timeout = Duration::from_micros(client.timeout_micros());
         let patience = Patience { began: Instant::now(), timeout };
+        let times = match read_clocks(client) {
+            // An increment is found by its time, whether or not its keys expire.
+            Err(error) if base.is_some() => return Err(Stop::Failed(error)),
+            times => times,
+        };
+        let timed_at = Instant::now();
         Ok(Self {
             client,
             settings,
@@ -121,8 +127,8 @@ impl<'a> Rounds<'a> {
             time_per_get: LEAST_TIME_PER_GET,
             table: Table::new(&settings.temp_dir, settings.max_ids as u64 / 8),
             gets: Gets::new(client, settings, base, patience)?,
-            times: read_clocks(client),
-            timed_at: Instant::now(),
+            times,
+            timed_at,
             began_at: 0,
             lists: AllLists::new(),
             fastest: Micros::MAX,

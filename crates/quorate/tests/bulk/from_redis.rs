@@ -40,8 +40,7 @@ impl Valkey {
         command.args(["--port", "0", "--save", "", "--requirepass", PASSWORD, "--unixsocket"]);
         command.arg(&socket).args(options.split_terminator(' ')).current_dir(here);
         if let Some(shift) = shift {
-            command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
-            command.env("FAKETIME", shift).env("DONT_FAKE_MONOTONIC", "1");
+            shift_clock(&mut command, shift);
         }
         let mut process = command.stdout(Stdio::null()).spawn().expect("it needs valkey-server");
         let url = format!("redis+unix://{}?db=0", socket.display());

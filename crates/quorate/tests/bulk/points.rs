@@ -1,15 +1,17 @@
 //! Backups that follow a namespace, and their restore points.
 
+use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use quorate_client::collections::{Data, List};
 use quorate_client::keys::Owner;
 use quorate_client::{Client, Kind};
 use quorate_protocol::map::Map;
 use quorate_protocol::time::Now;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use super::cluster::PATIENCE;
@@ -198,6 +200,59 @@ fn old_points_are_pruned_with_their_keys_and_no_file_changes() {
     for (time, _) in points {
         restored(&cluster, &target, &format!(" --at {time}"));
         assert_eq!(contents(&target), contents(&cluster));
+    }
+}
+
+#[test]
+fn a_point_keeps_its_files_until_its_restore_ends() {
+    let cluster = with_a_key(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    client.put("balance", "good").wait().unwrap();
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    client.put("balance", "bad").wait().unwrap();
+    let old = files(&here.join("b"), "");
+
+    let mut line = command(&cluster, here, "restore b --identity key --overwrite");
+    let mut restore = Running(line.stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(restore.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    // It has deleted the key, and is about to read the backup again.
+    assert!(said.any(|line| line.starts_with("Deleted")));
+    kill_process(Pid::from_child(&restore.0), Signal::STOP).unwrap();
+    let mut backup = follow(&cluster, " --keep 1s");
+    for _ in 0..3 {
+        let (ranges, newest) = (|| files(&here.join("b"), "range-"), Now::read().wall);
+        let last = ranges().pop();
+        backup.until(|| ranges().pop() > last);
+        backup.until(|| points(&cluster).first().is_some_and(|it| it.1 > newest));
+    }
+    kill_process(Pid::from_child(&restore.0), Signal::CONT).unwrap();
+    let said = Vec::from_iter(said);
+    assert!(restore.0.wait().unwrap().success(), "{said:?}");
+    assert_eq!(client.get("balance").wait().unwrap(), Some("good".into()));
+    backup.until(|| !old.iter().any(|path| path.exists()));
+}
+
+#[test]
+fn no_point_takes_its_time_from_a_wrong_clock() {
+    let cluster = with_a_key(1);
+    let backup = |shift, options: &str| {
+        let line = format!("backup {options} --recipient key.pub --json");
+        let mut command = command(&cluster, cluster.dir.path(), &line);
+        shift_clock(&mut command, shift).output().unwrap()
+    };
+    cluster.client().put("k", "v").wait().unwrap();
+    succeeds(backup("+0", "base"));
+    for shift in ["-1h", "+1h"] {
+        fails(backup(shift, "full"), "clock");
+        fails(backup(shift, &format!("b{shift} --base base")), "clock");
+    }
+    // A clock that is only a little slow does not date a point before a write that it has.
+    for (shift, options) in [("-1.5s", "full"), ("+0", "b+1h --base base")] {
+        let (began, said) = (Now::read().wall, succeeds(backup(shift, options)));
+        let time = serde_json::from_str::<Value>(&said).unwrap()["time"].clone();
+        let time = humantime::parse_rfc3339(time.as_str().unwrap()).unwrap();
+        let time = time.duration_since(UNIX_EPOCH).unwrap().as_micros() as u64;
+        assert!((began..Now::read().wall).contains(&time), "{said}");
     }
 }
 

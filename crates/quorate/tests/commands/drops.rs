@@ -93,6 +93,17 @@ fn an_audit_blames_nobody_for_a_dropped_key() {
     assert!(rows.as_array().unwrap().iter().any(|row| row["kept"].as_u64() > Some(0)), "{rows}");
 }
 
+#[test]
+fn a_shard_that_finds_the_others_copies_too_old_says_so() {
+    let (dev, client) = start();
+    put_all(&client);
+    let shard = |number| dev.run(&format!("backup b --recipient key.pub --shard {number}/2"));
+    dev.run("backup-key key").ok();
+    shard(1).ok();
+    drop_every_other(&dev, &client);
+    shard(2).fails(2, "run each of them again");
+}
+
 /// As in etcd's issue 18089, the deletes that the second backup must show have left no trace.
 #[test]
 fn an_incremental_backup_lacks_the_keys_that_were_dropped_since_its_base() {
@@ -101,7 +112,9 @@ fn an_incremental_backup_lacks_the_keys_that_were_dropped_since_its_base() {
     dev.run("backup-key key").ok();
     dev.run("backup first --recipient key.pub").ok();
     drop_every_other(&dev, &client);
-    dev.run("backup second --base first --recipient key.pub").ok();
+    let second = dev.run("backup second --base first --recipient key.pub");
+    assert!(!second.stderr.contains("shares the rest"), "{}", second.stderr);
+    second.ok();
     put_all(&client);
     dev.run("restore second --identity key --overwrite").ok();
     assert_every_other_is_left(&dev);

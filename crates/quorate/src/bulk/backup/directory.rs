@@ -160,11 +160,23 @@ impl<'a> Directory<'a> {
         Ok(Some(Survey { last, ranges: found, changed_bytes, base_time }))
     }
 
-    /// Removes the files that neither this restore point nor any later one needs.
+    /// Removes the files that neither this restore point nor any later one needs, unless a reader may. A step must
+    /// have named it as the first, so that a reader which comes later takes no earlier one.
     pub(super) fn prune(&self, first_point: u64) -> Result<()> {
-        let base = self.step(first_point)?.body.base().context("a first point has no ranges")?;
-        let mut names = self.folder.own_names()?.into_iter().filter(|name| name.step() < base);
+        let (mut base, names) = (self.base_of(first_point)?, self.folder.own_names()?);
+        let mut steps = names.range(Name::Step(0)..).map(|name| name.step());
+        if names.iter().any(|name| name.step() < base)
+            && let Some(pinned) = steps.find(|step| self.folder.is_pinned(*step))
+        {
+            let first = self.step(pinned).ok().and_then(|it| it.body.first_point);
+            base = first.and_then(|it| self.base_of(it).ok()).unwrap_or(0).min(base);
+        }
+        let mut names = names.into_iter().filter(|name| name.step() < base);
         names.try_for_each(|name| self.folder.remove(name))
+    }
+
+    fn base_of(&self, point: u64) -> Result<u64> {
+        self.step(point)?.body.base().context("a first point has no ranges")
     }
 
     /// Checks the files that the steps after `last` build on, and gives their names.

@@ -1,7 +1,7 @@
 //! A backup's directory, held open. A path could come to name another backup while a job runs.
 
 use std::collections::BTreeSet;
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
@@ -27,14 +27,34 @@ pub(super) struct Folder {
     handle: File,
     /// Begins the names that this job stages.
     staged: String,
+    /// A reader has a shared lock on the step that was the last when it began, which keeps that step's points from
+    /// being pruned.
+    _pin: Option<File>,
 }
 
 impl Folder {
+    /// Opens it for reading. The restore points that it shows from now on keep their files until it is dropped.
     pub(super) fn open(path: &Path) -> Result<Self> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let handle = rustix::fs::open(path, flags, Mode::empty());
         let handle = handle.with_context(|| format!("{path:?} is not a finished backup"))?;
-        Ok(Self { path: path.into(), handle: handle.into(), staged: String::new() })
+        let folder =
+            Self { path: path.into(), handle: handle.into(), staged: String::new(), _pin: None };
+        // A copy may be where nothing can be locked. No backup can write there, so none prunes it.
+        let last = folder.own_names()?.pop_last();
+        let file = last.and_then(|it| folder.open_file(&it.to_string(), OFlags::RDONLY).ok());
+        Ok(Self { _pin: file.filter(|it| it.lock_shared().is_ok()), ..folder })
+    }
+
+    /// Whether a reader has locked this step.
+    pub(super) fn is_pinned(&self, step: u64) -> bool {
+        // NFS gives an exclusive lock only on a file that is open for writing.
+        let file = self.open_file(&Name::Step(step).to_string(), OFlags::RDWR);
+        file.is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+    }
+
+    fn open_file(&self, name: &str, access: OFlags) -> io::Result<File> {
+        Ok(rustix::fs::openat(&self.handle, name, access | OFlags::CLOEXEC, Mode::empty())?.into())
     }
 
     /// Opens it for writing, and creates it if need be. Only shards share it.
@@ -44,7 +64,8 @@ impl Folder {
         let locked =
             if shard == Shard::WHOLE { handle.try_lock() } else { handle.try_lock_shared() };
         locked.map_err(|error| lock::refusal(error, "another backup", path))?;
-        let folder = Self { path: path.into(), handle, staged: format!("{STAGED}{shard}-") };
+        let folder =
+            Self { path: path.into(), handle, staged: format!("{STAGED}{shard}-"), _pin: None };
         let mut left = folder.names()?.into_iter().filter(|name| name.starts_with(&folder.staged));
         left.try_for_each(|name| folder.remove(name)).map(|()| folder)
     }
@@ -88,9 +109,8 @@ impl Folder {
     pub(super) fn read(&self, name: impl ToString) -> Result<Vec<u8>> {
         let (name, mut bytes) = (name.to_string(), Vec::new());
         let path = self.path_of(&name);
-        rustix::fs::openat(&self.handle, &name, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
-            .map_err(io::Error::from)
-            .and_then(|file| File::from(file).take(MAX_FILE as u64 + 1).read_to_end(&mut bytes))
+        self.open_file(&name, OFlags::RDONLY)
+            .and_then(|file| file.take(MAX_FILE as u64 + 1).read_to_end(&mut bytes))
             .with_context(|| format!("can't read {path:?}"))?;
         ensure!(bytes.len() <= MAX_FILE, "{path:?} is larger than {} MiB", MAX_FILE >> 20);
         Ok(bytes)

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use quorate_client::cut::Unavailable;
 use quorate_protocol::map::SlotSet;
 
@@ -19,6 +19,9 @@ const LOOK: Duration = Duration::from_millis(500);
 const LOOK_SHARE: u32 = 20;
 /// A backup that does not follow gives up at this many gaps.
 const MOST_GAPS: u32 = 3;
+
+const OTHERS_ARE_VOID: &str = "this shard is copied, but what the others had copied no longer counts, \
+    so run each of them again if it has ended";
 
 pub(super) struct Job<'a> {
     pub(super) steps: Steps<'a>,
@@ -48,6 +51,7 @@ impl Job<'_> {
             let is_last =
                 !self.follows && survey.copied_from(survey.last.body.copy_from).covers(&self.slots);
             if !self.follows && (survey.is_finished() || is_last && !is_covered) {
+                ensure!(gaps == 0 || survey.is_finished(), OTHERS_ARE_VOID);
                 return Ok(survey);
             }
             bar.iter().for_each(|it| it.show_slots(self.slots.count() - left, self.slots.count()));

@@ -35,7 +35,7 @@ pub(super) use self::archive::{Archive, Opening};
 pub(super) use self::check::CheckBackup;
 use self::directory::{Directory, Known, Survey};
 use self::folder::Folder;
-use self::format::Step;
+use self::format::{Name, Step};
 use self::job::Job;
 pub(super) use self::key::BackupKey;
 use self::manifest::MANIFEST;
@@ -89,11 +89,9 @@ impl Backup {
             None => directory.folder.has_only_own_names()?,
         };
         ensure!(is_free, "{:?} is not empty, and a backup never overwrites", self.directory);
-        if let Some(base) = self.base.as_ref().filter(|_| !found.is_some_and(|it| it.is_finished()))
-        {
-            build_on(base, directory)
-                .context("can't build on --base; leave that out for a full backup")?;
-        }
+        let base = self.base.as_deref().filter(|_| !found.is_some_and(|it| it.is_finished()));
+        let linked = base.map_or(Ok(Vec::new()), |base| build_on(base, directory));
+        let linked = linked.context("can't build on --base; leave that out for a full backup")?;
 
         let (plan, skipped, patience) =
             (&Plan::new(), &Skipped::default(), Patience::new(self.follow));
@@ -116,12 +114,13 @@ impl Backup {
             job.run()
         });
         let survey = ended.context("the backup has stopped; run the command again to go on")?;
-        self.report(&survey, (access, skipped), json)
+        let is_shared = survey.ranges.iter().any(|(link, _)| linked.contains(&link.as_range()));
+        self.report((&survey, base.filter(|_| is_shared)), (access, skipped), json)
     }
 
     fn report(
         &self,
-        survey: &Survey,
+        (survey, base): (&Survey, Option<&Path>),
         (access, skipped): (&Access, &Skipped),
         json: bool,
     ) -> Result<()> {
@@ -136,7 +135,7 @@ impl Backup {
         }
         let (keys, changes) =
             (count(keys as usize, "key"), count(last.changes.keys as usize, "change"));
-        match (time, &self.base) {
+        match (time, base) {
             (None, _) => note(format_args!(
                 "Copied this shard to {path:?}. The last shard to end finishes the backup."
             )),
@@ -156,17 +155,17 @@ fn name_signer(access: &Access) {
     note(format_args!("Its signer is {}. Keep that with the backup key.", access.key.public()));
 }
 
-/// Gives `directory` the files of the backup at `path`. It first writes a step of its own, so that it does not pass
-/// for a finished backup.
-fn build_on(path: &Path, directory: &Directory) -> Result<()> {
+/// Gives `directory` the files of the backup at `path`, and returns their names. It first writes a step of its own,
+/// so that it does not pass for a finished backup.
+fn build_on(path: &Path, directory: &Directory) -> Result<Vec<Name>> {
     let base = directory.beside(Folder::open(path)?);
     if base.folder.length(MANIFEST).is_some() {
         note(format_args!("Copying every key, since an earlier release made {path:?}."));
-        return Ok(());
+        return Ok(Vec::new());
     }
     let survey = base.survey(&mut Known::default())?.filter(Survey::is_finished);
     let survey = survey.with_context(|| format!("{path:?} is not a finished backup"))?;
     let names = base.check_files(&survey.last.body)?;
     directory.add_step(&Step { first_point: None, ..steps::next(&survey.last) })?;
-    names.into_iter().try_for_each(|name| directory.folder.link(&base.folder, name))
+    names.iter().try_for_each(|name| directory.folder.link(&base.folder, *name)).map(|()| names)
 }

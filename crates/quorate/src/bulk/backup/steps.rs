@@ -32,7 +32,7 @@ pub(super) fn next(last: &File<Step>) -> Step {
     Step {
         number: number + 1,
         previous: Some(last.link.hash),
-        time: Now::read().wall.max(time + 1),
+        time: time + 1,
         changes: Records::default(),
         mark,
         ranges: Vec::new(),
@@ -47,13 +47,13 @@ impl Steps<'_> {
         let mark = Mark::now(self.client, &self.settings)??;
         let (number, time, first_point) = match last.map(next) {
             Some(step) => (step.number, step.time, step.first_point),
-            None => (0, Now::read().wall, None),
+            None => (0, 0, None),
         };
         let (changes, ranges) = Default::default();
         let step = Step {
             number,
             previous: None,
-            time,
+            time: time.max(Now::read().wall),
             changes,
             mark,
             ranges,
