@@ -32,3 +32,5 @@ Stored data is not the wire, so its decoders stay: the extension's first byte, t
 - Three tests of the line used old clients as rivals that never lose their places. Their rivals now answer notices.
 
 A rotation that an earlier release completed without a sweep stays as it is until the next one. The upgrade guide says to make that.
+
+Since 0.5.0, releases that share the one version can run side by side. See [rolling upgrades](rolling-upgrades.md).

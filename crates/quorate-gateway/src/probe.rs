@@ -63,6 +63,11 @@ impl Probe {
         Arc::new(Self { registry, reachable, stopping })
     }
 
+    #[cfg(test)]
+    pub(crate) fn assume_ready(&self) {
+        *self.reachable.lock().unwrap() = Some(Ok(()));
+    }
+
     /// Keeps probing, and logs each change in its readiness and in the replicas' health.
     pub(crate) async fn watch(self: Arc<Self>, current: Current, lease: Lease) {
         let mut health = BTreeMap::new();

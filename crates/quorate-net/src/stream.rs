@@ -166,12 +166,13 @@ impl Stream {
     }
 
     /// Delivers up to `budget` frames of at most `limit` bytes, and says how many. It reads the
-    /// socket at most once, and only if no frame is left over.
+    /// socket at most once, and only if no frame is left over. See [`wire::read_frame_or`] for `stand_in`.
     pub(crate) fn receive<T: BorshDeserialize>(
         &mut self,
         shared: &mut Shared,
         budget: usize,
         limit: usize,
+        stand_in: fn(&[u8]) -> Option<T>,
         mut deliver: impl FnMut(T),
     ) -> Result<usize, Failure> {
         shared.plaintext.clear();
@@ -181,7 +182,7 @@ impl Stream {
         let mut rest = if fresh { &shared.plaintext[..] } else { &self.inbox[start..] };
         let mut frames = 0;
         while frames < budget
-            && let Some((message, length)) = wire::read_frame(rest, limit)?
+            && let Some((message, length)) = wire::read_frame_or(rest, limit, stand_in)?
         {
             deliver(message);
             rest = &rest[length..];

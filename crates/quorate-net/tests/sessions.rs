@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event, Limits};
 use quorate_protocol::credential::{Caller, Holder};
-use quorate_protocol::crypto::{PublicKey, SecretKey, Signature};
+use quorate_protocol::crypto::{PublicKey, SecretKey, Signature, encode};
 use quorate_protocol::formats::batch::Batch;
 use quorate_protocol::formats::write::{self, Header};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::record::{Id, Namespace};
 use quorate_protocol::wire::SessionId;
-use quorate_protocol::wire::{Denial, MAX_FRAME, Reply, Request};
+use quorate_protocol::wire::{Denial, MAX_FRAME, Reply, Request, VERSION, write_frame};
 
 const NODE: NodeId = NodeId(7);
 const HELLO: Request = Request::Hello { credential: None, epoch: 1 };
@@ -559,4 +559,42 @@ fn a_burst_from_its_own_host_leaves_a_caller_time_for_its_handshake() {
     let _burst: Vec<_> = (0..20).map(|_| TcpStream::connect(pair.address).unwrap()).collect();
     pair.until(|pair| !pair.client.events.is_empty());
     assert_eq!(pair.client.reason(), None);
+}
+
+/// Sends a greeting and these frames as another program would, and gives the server's events up to the `last`.
+fn events_of(bodies: &[&[u8]], last: fn(&Event) -> bool) -> Vec<Event> {
+    let mut pair = Pair::new(Limits::default());
+    let (config, _) = quorate_net::twin_tls(&key(1), VERSION).unwrap();
+    let tls = rustls::ClientConnection::new(config, pair.address.ip().into()).unwrap();
+    let mut stream = rustls::StreamOwned::new(tls, TcpStream::connect(pair.address).unwrap());
+    let mut frames = Vec::new();
+    write_frame(&mut frames, &HELLO);
+    // A list of bytes is encoded as a frame is.
+    bodies.iter().for_each(|body| frames.extend(encode(body)));
+    let caller = std::thread::spawn(move || stream.write_all(&frames).map(|()| stream).unwrap());
+    pair.until(|pair| pair.server.saw(last));
+    caller.join().unwrap();
+    pair.server.events.split_off(2)
+}
+
+#[test]
+fn a_request_of_a_later_release_is_passed_on_as_unknown_and_the_session_goes_on() {
+    let next = encode(&Request::Unknown { request: 0 })[0];
+    let later = |kind: u8, request: u64| encode(&(kind, request, "more fields"));
+    let bodies = [&later(next, 1)[..], &later(u8::MAX, 2), &encode(&Request::Sync)];
+    let is_last = |it: &Event| matches!(it, Event::Request(_, Request::Sync) | Event::Closed(_));
+    let events = events_of(&bodies, is_last);
+    let request = |event| if let Event::Request(_, it) = event { Some(it) } else { None };
+    let expected =
+        [Request::Unknown { request: 1 }, Request::Unknown { request: 2 }, Request::Sync];
+    assert_eq!(Vec::from_iter(events.into_iter().map(request)), expected.map(Some));
+}
+
+#[test]
+fn a_malformed_request_still_ends_its_session() {
+    let too_long = encode(&(Request::Status { request: 1 }, 0u8));
+    for body in [&too_long[..], &[u8::MAX, 1]] {
+        let events = events_of(&[body], |it| matches!(it, Event::Closed(_)));
+        assert!(matches!(events[..], [Event::Closed(_)]), "{events:?}");
+    }
 }

@@ -17,7 +17,7 @@ pub use lookup::{Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, OpenTop};
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
 use crate::bounded;
 use crate::credential::{Credential, Revocation};
-use crate::crypto::{Digest, PublicKey, Signature, Signed};
+use crate::crypto::{Digest, PublicKey, Signature, Signed, encode};
 use crate::fact::{Fact, Topic};
 use crate::formats::ballot::Ballot;
 use crate::formats::batch::{Batch, MAX_ITEMS};
@@ -38,7 +38,7 @@ use crate::storage::Position;
 use crate::time::Micros;
 
 /// The one version of the wire that this release speaks, as an application protocol (RFC 7301). A
-/// handshake with any other fails. A release that changes a message raises the number.
+/// handshake with any other fails. CONTRIBUTING.md says which changes keep the number.
 pub const VERSION: &str = "quorate/7";
 
 /// The longest message, in bytes.
@@ -170,9 +170,19 @@ pub enum Request {
     /// From a client: passes on a writer's ceiling from another group, so that an idle group's watermark keeps up. It has
     /// no reply.
     Relay(Box<(Credential, Signed<Ceiling>)>),
+    /// Stands for a kind that a later release has added, and is refused as [`Refusal::Unsupported`]. It stays last.
+    /// A new kind goes just before it, and begins with its id, so that earlier releases can refuse it.
+    Unknown { request: RequestId },
 }
 
 impl Request {
+    /// What stands for a frame's `body` that does not decode, if its kind is a later release's.
+    pub fn stand_in(body: &[u8]) -> Option<Self> {
+        let (kind, request) = kind_and_id(body)?;
+        let unknown = Self::Unknown { request };
+        (kind >= encode(&unknown)[0]).then_some(unknown)
+    }
+
     /// Its id, if it is of a kind that gets a reply.
     pub fn id(&self) -> Option<RequestId> {
         match *self {
@@ -203,6 +213,7 @@ impl Request {
             | Self::Hold { request, .. }
             | Self::Clock { request }
             | Self::List { request, .. }
+            | Self::Unknown { request }
             | Self::Override { request, .. } => Some(request),
         }
     }
@@ -489,6 +500,8 @@ pub enum Refusal {
     OverShare,
     #[error("the namespace is closed")]
     Closed,
+    #[error("its release does not know the request")]
+    Unsupported,
 }
 
 impl Refusal {
@@ -532,11 +545,28 @@ pub fn read_frame<T: BorshDeserialize>(
     bytes: &[u8],
     limit: usize,
 ) -> Result<Option<(T, usize)>, FrameError> {
+    read_frame_or(bytes, limit, |_| None)
+}
+
+/// The same, but a body that does not decode gives way to its `stand_in`, if it has one.
+pub fn read_frame_or<T: BorshDeserialize>(
+    bytes: &[u8],
+    limit: usize,
+    stand_in: fn(&[u8]) -> Option<T>,
+) -> Result<Option<(T, usize)>, FrameError> {
     let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*length) as usize;
     if length > limit {
         return Err(FrameError::TooLong { length, limit });
     }
     let Some(body) = rest.get(..length) else { return Ok(None) };
-    Ok(Some((borsh::from_slice(body)?, 4 + length)))
+    match borsh::from_slice(body) {
+        Ok(message) => Ok(Some((message, 4 + length))),
+        Err(error) => Ok(Some((stand_in(body).ok_or(error)?, 4 + length))),
+    }
+}
+
+/// The kind and the id with which a frame's `body` begins, if it is a request of a kind that has an id.
+pub fn kind_and_id(mut body: &[u8]) -> Option<(u8, RequestId)> {
+    BorshDeserialize::deserialize(&mut body).ok()
 }

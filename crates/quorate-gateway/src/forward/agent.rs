@@ -18,7 +18,7 @@ use tokio_util::either::Either;
 
 use super::host::Host;
 use super::pipe::Pipe;
-use super::{Ending, Homes, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
+use super::{Ending, Finish, Homes, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
 use crate::budget::{Account, Budget};
 use crate::listener::Listener;
 use crate::probe::Probe;
@@ -57,7 +57,7 @@ impl Agent {
         }
     }
 
-    async fn serve(&self, mut pipe: Pipe, settings: Settings) -> io::Result<()> {
+    pub(super) async fn serve(&self, mut pipe: Pipe, settings: Settings) -> io::Result<()> {
         let (mut queue, mut ended) = (settings.clients.queue(), Vec::new());
         let (questions, mut unasked) = mpsc::unbounded_channel();
         let account = Account::new(self.budget.clone());
@@ -69,7 +69,7 @@ impl Agent {
             questions,
             origin: rand::random(),
         };
-        let mut jobs = FuturesUnordered::new();
+        let (mut jobs, mut unknown) = (FuturesUnordered::new(), Vec::new());
         // Who waits for the answer to each question, and the tick at which that was asked.
         let mut asked = VecDeque::<(oneshot::Sender<bool>, u64)>::new();
         let (mut ticks, mut tick, mut news_told) = (settings.ticks(), 0, 0);
@@ -90,7 +90,11 @@ impl Agent {
                     asked.pop_front().into_iter().for_each(|(answer, _)| _ = answer.send(is_given))
                 }
                 Request::Ping => is_pinged = true,
+                Request::Unknown(number) => unknown.push(number),
             })?;
+            for number in unknown.drain(..) {
+                write_frame(&mut pipe.output, &Response::Finished(number, Finish::Unsupported));
+            }
             if is_pinged {
                 write_frame(&mut pipe.output, &Response::Pong);
             }

@@ -222,7 +222,7 @@ impl Errand {
                     let is_own = !it.is_overload && !it.is_timeout && has_time();
                     return if is_own { Err(self) } else { Ok(Err(it)) };
                 }
-                (Finish::Declined, _) => {
+                (Finish::Declined | Finish::Unsupported, _) => {
                     let is_update = !matches!(self.operation, Operation::Call(..));
                     homes.with_hot(|keys| keys.get(key).map(|key| key.is_declined |= is_update));
                     return if has_time() { Err(self) } else { Ok(Err(overdue)) };

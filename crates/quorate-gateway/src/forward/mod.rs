@@ -30,13 +30,16 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_client::{Client, Id, Provenance, TransactionId};
+use quorate_protocol::crypto::encode;
 use quorate_protocol::time::Micros;
+use quorate_protocol::wire::kind_and_id;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 pub(crate) use self::agent::Agent;
 pub(crate) use self::homes::Homes;
 pub(crate) use self::lease::Lease;
 pub(crate) use self::origin::Origin;
+use self::pipe::Message;
 use crate::action::Value;
 use crate::batch::Item;
 use crate::clients::Current;
@@ -47,8 +50,8 @@ use crate::steps::Outcome;
 use crate::store::Failure;
 use crate::transaction::Packed;
 
-/// Gateways of different releases don't link, and each then talks to the replicas itself.
-const PROTOCOL: &str = concat!("quorate-forward/", env!("CARGO_PKG_VERSION"));
+/// Links are part of the [wire](quorate_protocol::wire::VERSION), and have its version.
+const PROTOCOL: &str = "quorate/7/forward";
 /// A link ends once the other side has owed an answer for more [ticks](Settings::ticks) than this.
 const SILENT_TICKS: u64 = 4;
 /// A write runs at its origin if its request or its replies have more bytes than this.
@@ -95,6 +98,19 @@ enum Request {
     /// Answers the oldest question that has no answer.
     Consent(bool),
     Ping,
+    /// Stands for a request or a job that a later release has added, and ends as [`Finish::Unsupported`]. It stays
+    /// last. A new kind goes just before it, and begins with a job's number.
+    Unknown(u64),
+}
+
+impl Message for Request {
+    /// A job may be new in any part, such as in the name of a command.
+    fn stand_in(body: &[u8]) -> Option<Self> {
+        const RUN: u8 = 1;
+        let (kind, number) = kind_and_id(body)?;
+        let unknown = Self::Unknown(number);
+        (kind == RUN || kind >= encode(&unknown)[0]).then_some(unknown)
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -129,6 +145,8 @@ enum Response {
     Pong,
 }
 
+impl Message for Response {}
+
 /// How a get has ended.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Ending {
@@ -150,4 +168,6 @@ enum Finish {
     Declined,
     /// Only resolving can tell whether an attempt that had consent has committed.
     Unknown,
+    /// The agent's release does not know the job, and so has run none of it.
+    Unsupported,
 }

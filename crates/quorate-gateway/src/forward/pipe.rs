@@ -6,13 +6,20 @@ use std::task::{Context, Poll};
 
 use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
-use quorate_protocol::wire::{MAX_FRAME, read_frame};
+use quorate_protocol::wire::{MAX_FRAME, read_frame_or};
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::io::poll_read_buf;
 
 const READ_BYTES: usize = 16 << 10;
+
+pub(super) trait Message: BorshDeserialize {
+    /// What stands for a frame's body that does not decode. With none, the link ends.
+    fn stand_in(_body: &[u8]) -> Option<Self> {
+        None
+    }
+}
 
 pub(super) struct Pipe {
     socket: TlsStream<TcpStream>,
@@ -27,7 +34,7 @@ impl Pipe {
     }
 
     /// Passes on each message that has come. The end of the link is an error.
-    pub(super) fn receive<T: BorshDeserialize>(
+    pub(super) fn receive<T: Message>(
         &mut self,
         cx: &mut Context,
         mut each: impl FnMut(T),
@@ -40,7 +47,7 @@ impl Pipe {
                 Poll::Pending => return Ok(()),
             }
             while let Some((message, length)) =
-                read_frame(&self.input, MAX_FRAME).map_err(io::Error::other)?
+                read_frame_or(&self.input, MAX_FRAME, T::stand_in).map_err(io::Error::other)?
             {
                 self.input.advance(length);
                 each(message);

@@ -106,3 +106,10 @@ fn a_gateway_writes_only_to_join_or_renew_and_then_drops_those_that_have_left() 
     let alone = amend(&renewed, entry(1, LIFETIME + 1)).unwrap();
     assert_eq!(alone, encode(&vec![entry(1, LIFETIME + 1)]));
 }
+
+#[test]
+fn an_entry_is_pinned() {
+    let (address, holder) = (([127, 0, 0, 1], 2).into(), PublicKey([3; 32]));
+    let entry = hex::encode(encode(&Entry { nonce: 1, address, holder, renewed: 4 }));
+    assert_eq!(entry, format!("0100000000000000007f0000010200{}0400000000000000", "03".repeat(32)));
+}

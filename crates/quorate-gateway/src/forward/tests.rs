@@ -1,6 +1,7 @@
 //! An origin whose agent is scripted, in a cluster whose servers never answer.
 
 mod errands;
+mod releases;
 
 use std::sync::Arc;
 use std::task::Poll;

@@ -53,6 +53,16 @@ pub(crate) struct Write {
 }
 
 impl Write {
+    #[cfg(test)]
+    pub(crate) const SAMPLE: Self = Self {
+        source: Source { gateway: 1, connection: 2 },
+        received: Received { at: 4, earliest: 3 },
+        is_given_up: true,
+        now: 5,
+        lead: 6,
+        timeout: 7,
+    };
+
     /// Another command of the same connection, so much later.
     pub(crate) fn later(self, received: Received, elapsed: Micros) -> Self {
         Self { received, now: self.now + elapsed, ..self }

@@ -32,7 +32,7 @@ pub(crate) const CATEGORIES: &str = "keyspace read write set sortedset list hash
     hyperloglog geo stream pubsub admin fast slow blocking dangerous connection transaction scripting";
 
 /// Commands' categories, what they need of their first key and of the others, and their names. A command that is
-/// not `fast` is `slow`.
+/// not `fast` is `slow`. A new command goes at the end, since gateways send each other rights by place.
 #[rustfmt::skip]
 const ROWS: &[(&str, [Access; 2], &str)] = &[
     ("keyspace read fast", [ANY; 2], "exists touch type dbsize"),
@@ -135,7 +135,7 @@ pub(super) struct Entry {
     has_subcommands: bool,
 }
 
-/// The last stands for any other command, which only `+@all` allows.
+/// The first stands for any other command, which only `+@all` allows.
 pub(super) static ENTRIES: LazyLock<Vec<Entry>> = LazyLock::new(|| {
     let names = || ROWS.iter().flat_map(|row| row.2.split(' ').map(move |name| (name, row)));
     let entry = |name: &'static str, categories, needs| Entry {
@@ -146,7 +146,7 @@ pub(super) static ENTRIES: LazyLock<Vec<Entry>> = LazyLock::new(|| {
         has_subcommands: names().any(|(other, _)| parent(other) == Some(name)),
     };
     let known = names().map(|(name, (categories, needs, _))| entry(name, *categories, *needs));
-    known.chain([entry("", "", [RW; 2])]).collect()
+    [entry("", "", [RW; 2])].into_iter().chain(known).collect()
 });
 
 fn parent(name: &str) -> Option<&str> {
@@ -160,7 +160,7 @@ fn find(name: &[u8]) -> Option<usize> {
 
 /// The place of a request's command in [`ENTRIES`].
 pub(super) fn place_of(name: &[u8], arguments: &[Bytes]) -> usize {
-    let place = find(name).unwrap_or(ENTRIES.len() - 1);
+    let place = find(name).unwrap_or(0);
     let word = arguments.first().filter(|_| ENTRIES[place].has_subcommands);
     word.and_then(|word| find(&[name, b"|", word].concat())).unwrap_or(place)
 }
@@ -240,4 +240,15 @@ fn no_command_that_writes_its_key_needs_less_than_the_right_to() {
         assert_eq!(entry.is_in("read"), spec.is_read(), "{}", spec.name);
         assert_eq!(entry.needs.iter().any(|need| need.writes), !spec.is_read(), "{}", spec.name);
     }
+}
+
+#[test]
+fn the_places_of_commands_are_pinned() {
+    let names = Vec::from_iter(ENTRIES.iter().map(|it| it.name));
+    let pinned = [""].into_iter().chain(include_str!("places.txt").split_whitespace());
+    assert_eq!(
+        names,
+        Vec::from_iter(pinned),
+        "only a name added at the end keeps the wire version"
+    );
 }

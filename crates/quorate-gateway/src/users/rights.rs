@@ -144,3 +144,15 @@ impl BorshDeserialize for Glob {
         Self::new(Vec::deserialize_reader(reader)?).map_err(|_| io::ErrorKind::InvalidData.into())
     }
 }
+
+#[test]
+fn rights_are_pinned_and_those_of_an_earlier_release_allow_no_later_command() {
+    let keys = vec![(Glob::new(b"*".into()).unwrap(), R)];
+    // That release knew only the first command, and its user may run any.
+    let rights = Rights::new("u".into(), vec![Selector { commands: vec![true; 2], keys }]);
+    let bytes = borsh::to_vec(&rights).unwrap();
+    assert_eq!(hex::encode(&bytes), "01000000750100000002000000010101000000010000002a010000");
+    let rights: Rights = borsh::from_slice(&bytes).unwrap();
+    let allows = |name: &str| rights.check(name.as_bytes(), &["k".into()]).is_ok();
+    assert!(allows("exists") && !allows("touch"));
+}

@@ -1,4 +1,4 @@
-//! The process of a replica that lies, or that keeps a transcript.
+//! The process of a replica that lies, keeps a transcript, or plays an earlier release.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,7 +14,7 @@ use quorate_member::{Event, Machine, Output};
 use quorate_protocol::map::Map;
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::wire::write_frame;
+use quorate_protocol::wire::{MAX_FRAME, Request, read_frame_or, write_frame};
 
 use crate::attack::{Liar, Lies, Plot};
 
@@ -40,6 +40,9 @@ pub struct Args {
     /// Append every frame that it sends or receives to this file.
     #[arg(long, value_name = "PATH")]
     transcript: Option<PathBuf>,
+    /// Play a release that lacks the kind of request whose frames begin with this byte. That kind must have an id.
+    #[arg(long, value_name = "KIND")]
+    lacks: Option<u8>,
 }
 
 impl Args {
@@ -73,7 +76,7 @@ impl Args {
             quorate_replica::serve_with(&config, |replica| {
                 tally.lives().push(Lies::default());
                 let liar = Liar::new(replica, key.clone(), plot.clone());
-                Observed { liar, tally, transcript: transcript.as_ref() }
+                Observed { liar, tally, transcript: transcript.as_ref(), lacks: self.lacks }
             })
         })
     }
@@ -103,6 +106,17 @@ struct Observed<'a, M> {
     liar: Liar<M>,
     tally: &'a Tally,
     transcript: Option<&'a File>,
+    lacks: Option<u8>,
+}
+
+/// What a release that lacks this `kind` makes of a request. The frame gets a kind that this one lacks too, and
+/// is then read as the transport reads it.
+fn as_read_without(kind: u8, request: &Request) -> Option<Request> {
+    let mut frame = Vec::new();
+    write_frame(&mut frame, request);
+    *frame.get_mut(size_of::<u32>()).filter(|own| **own == kind)? = u8::MAX;
+    let read = read_frame_or(&frame, MAX_FRAME, Request::stand_in);
+    read.expect("the kind has an id").map(|(request, _)| request)
 }
 
 impl<M> Observed<'_, M> {
@@ -115,7 +129,12 @@ impl<M> Observed<'_, M> {
 }
 
 impl<M: Machine> Machine for Observed<'_, M> {
-    fn handle(&mut self, now: Now, event: Event) {
+    fn handle(&mut self, now: Now, mut event: Event) {
+        if let (Event::Request(_, request), Some(kind)) = (&mut event, self.lacks)
+            && let Some(unknown) = as_read_without(kind, request)
+        {
+            *request = unknown;
+        }
         match &event {
             Event::Request(_, request) => self.transcribe(request),
             Event::PeerReply(_, reply) => self.transcribe(reply),

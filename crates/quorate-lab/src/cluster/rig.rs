@@ -140,6 +140,17 @@ impl Rig {
         Ok(())
     }
 
+    /// Stops a process as a service manager does, and has `command` run in its place from now on.
+    pub fn restart_as(&mut self, name: &str, command: Vec<String>) -> anyhow::Result<()> {
+        let member = self.members.get_mut(name).with_context(|| format!("there is no {name}"))?;
+        if let Some(process) = member.process.take() {
+            process.signal(Signal::TERM)?;
+            process.wait()?;
+        }
+        member.command = command;
+        self.revive(name)
+    }
+
     /// Freezes a process, or lets it go on.
     pub fn set_paused(&self, name: &str, paused: bool) -> anyhow::Result<()> {
         let signal = if paused { Signal::STOP } else { Signal::CONT };

@@ -26,5 +26,6 @@ mod status_samples;
 mod store_files;
 mod transfers;
 mod unknown_writes;
+mod upgrades;
 mod watches;
 mod watermarks;

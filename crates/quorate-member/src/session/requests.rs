@@ -69,6 +69,7 @@ impl<S: Storage> Replica<S> {
                 self.hello(session, credential, epoch)
             }
             (None, ..) => Err(Denial::Violation.into()),
+            (_, Request::Unknown { .. }, _) => Err(Refusal::Unsupported.into()),
             (_, Request::Map(map), _) => {
                 if self.offer_map(map) {
                     Ok(())

@@ -104,11 +104,18 @@ impl Connection {
             }
             (Phase::Closing, _) => stream.discard(shared)?,
             (_, Some(node)) => {
-                stream.receive(shared, usize::MAX, MAX_FRAME, |reply| {
-                    if self.watchdog.replied(&reply) {
-                        handler(Event::Reply(node, reply));
-                    }
-                })?;
+                // A later release sends a new kind of reply only to a request that this one lacks.
+                stream.receive(
+                    shared,
+                    usize::MAX,
+                    MAX_FRAME,
+                    |_| None,
+                    |reply| {
+                        if self.watchdog.replied(&reply) {
+                            handler(Event::Reply(node, reply));
+                        }
+                    },
+                )?;
                 if shared.traffic.bytes_received > received {
                     self.watchdog.heard(now);
                     if stream.is_mid_frame() {
@@ -118,7 +125,7 @@ impl Connection {
             }
             (Phase::Greeting, None) => {
                 let request = |request| handler(Event::Request(id, request));
-                if stream.receive(shared, 1, limits.first_frame, request)? > 0 {
+                if stream.receive(shared, 1, limits.first_frame, |_| None, request)? > 0 {
                     self.phase = Phase::Open;
                 }
             }
@@ -128,6 +135,7 @@ impl Connection {
                     shared,
                     limits.requests_per_turn,
                     MAX_FRAME,
+                    Request::stand_in,
                     |request| match request {
                         Request::Ping => is_pinged = true,
                         request => handler(Event::Request(id, request)),

@@ -1,14 +1,24 @@
-//! Pins the bytes that are sent and signed. A change to any of them needs a new format version.
+//! Pins the bytes that are sent and signed. CONTRIBUTING.md says which changes keep the wire version.
 //!
 //! `QUORATE_UPDATE_FIXTURES=1 cargo test -p quorate-protocol` writes the files anew.
 
+use std::any::type_name;
+use std::collections::BTreeSet;
+use std::fmt::Debug;
 use std::path::Path;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_protocol::credential::Role;
 use quorate_protocol::crypto::encode;
+use quorate_protocol::fact::Topic;
 use quorate_protocol::formats::ballot::Era;
-use quorate_protocol::formats::era::Recovery;
-use quorate_protocol::wire::write_frame;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::era::{Holdup, Recovery};
+use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
+use quorate_protocol::incarnation::{Condition, Remedy};
+use quorate_protocol::offence::Offence;
+use quorate_protocol::status::Cause;
+use quorate_protocol::wire::{Cell, Denial, Refusal, Reply, Request, VERSION, write_frame};
 use sha2::{Digest, Sha256};
 
 use crate::{messages, samples};
@@ -23,14 +33,17 @@ fn line(name: &str, bytes: &[u8]) -> String {
 }
 
 fn pin(file: &str, entries: impl IntoIterator<Item = (&'static str, Vec<u8>)>) {
+    pin_text(file, entries.into_iter().map(|(name, bytes)| line(name, &bytes)).collect());
+}
+
+fn pin_text(file: &str, actual: String) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(file);
-    let actual: String = entries.into_iter().map(|(name, bytes)| line(name, &bytes)).collect();
     if std::env::var_os("QUORATE_UPDATE_FIXTURES").is_some() {
         std::fs::write(&path, &actual).unwrap();
     }
     let pinned = std::fs::read_to_string(&path).unwrap();
     for (actual, pinned) in actual.lines().zip(pinned.lines()) {
-        assert_eq!(actual, pinned, "a format in {file} has changed");
+        assert_eq!(actual, pinned, "a format in {file} has changed; see CONTRIBUTING.md");
     }
     assert_eq!(actual.lines().count(), pinned.lines().count());
 }
@@ -49,6 +62,55 @@ fn requests_are_pinned() {
 #[test]
 fn replies_are_pinned() {
     pin("replies.txt", messages::replies().into_iter().map(framed));
+}
+
+/// The number and name of each variant that decodes from zeros. The samples cover the others.
+fn variants<T: BorshDeserialize + Debug>() -> String {
+    let variant = |kind| {
+        let value = T::deserialize(&mut &[&[kind][..], &[0; 4096]].concat()[..]).ok()?;
+        let name = format!("{value:?}").split([' ', '(']).next()?.to_owned();
+        Some(format!(" {kind}:{name}"))
+    };
+    let name = type_name::<T>().rsplit("::").next().unwrap();
+    format!("{name}{}\n", String::from_iter((0..=u8::MAX).filter_map(variant)))
+}
+
+#[test]
+fn the_version_and_the_variants_within_messages_are_pinned() {
+    let lines = [
+        format!("{VERSION}\n"),
+        variants::<Denial>(),
+        variants::<Refusal>(),
+        variants::<Cell>(),
+        variants::<Ask>(),
+        variants::<Tell>(),
+        variants::<Verdict>(),
+        variants::<State>(),
+        variants::<Holdup>(),
+        variants::<Condition>(),
+        variants::<Remedy>(),
+        variants::<Topic>(),
+        variants::<Role>(),
+        variants::<Cause>(),
+        variants::<Offence>(),
+    ];
+    pin_text("variants.txt", lines.concat());
+}
+
+#[test]
+fn every_kind_of_message_has_a_sample() {
+    fn kinds<T: BorshSerialize>(samples: Vec<(&str, T)>) -> BTreeSet<u8> {
+        samples.iter().map(|(_, message)| encode(message)[0]).collect()
+    }
+    let unknown = encode(&Request::Unknown { request: 0 })[0];
+    assert_eq!(kinds(messages::requests()), BTreeSet::from_iter(0..unknown));
+    let replies = kinds(messages::replies());
+    assert_eq!(replies, BTreeSet::from_iter(0..replies.len() as u8));
+    // No kind follows the last.
+    assert!(Request::deserialize(&mut &[&[unknown + 1][..], &[0; 4096]].concat()[..]).is_err());
+    assert!(
+        Reply::deserialize(&mut &[&[replies.len() as u8][..], &[0; 4096]].concat()[..]).is_err()
+    );
 }
 
 #[test]

@@ -262,7 +262,9 @@ impl Round {
                 continue;
             };
             let is_final = match obstacle {
-                Obstacle::Refused(Refusal::Overloaded | Refusal::Closed) => !stubborn,
+                Obstacle::Refused(Refusal::Overloaded | Refusal::Closed | Refusal::Unsupported) => {
+                    !stubborn
+                }
                 Obstacle::Refused(why) => why.is_for_lack_of_room(),
                 _ => !stubborn,
             };

@@ -183,6 +183,17 @@ async fn a_write_whose_home_dies_before_consent_goes_to_the_next() {
 }
 
 #[tokio::test]
+async fn a_write_that_its_home_does_not_know_runs_at_its_origin_and_the_link_stays() {
+    let (mut scene, _kept) = Scene::new().await;
+    let ((_, reply), mut home) = (scene.write(), scene.home().await);
+    let (number, _) = home.job().await;
+    home.finish(number, Finish::Unsupported).await;
+    assert_eq!(reply.await.unwrap(), Reply::text("it runs at its origin"));
+    let (_next, (number_of_next, _)) = (scene.write(), home.job().await);
+    assert_eq!(number_of_next, number + 1);
+}
+
+#[tokio::test]
 async fn an_origin_consents_to_no_write_that_it_would_not_apply_itself() {
     let (mut scene, _kept) = Scene::new().await;
     let ((received, reply), mut home) = (scene.write(), scene.home().await);
