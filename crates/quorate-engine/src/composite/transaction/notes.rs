@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::recovery::housekeeping;
+use super::recovery::{finishing, housekeeping};
 use crate::client::{Operation, Write};
 use crate::composite::executor::{Spawned, Spawner};
 use crate::envelope::{Content, Space};
@@ -26,6 +26,14 @@ impl Note {
         match self {
             Self::Roster => b"roster".into(),
             Self::RestoredLocks(Era(era)) => format!("locks {era}").into(),
+        }
+    }
+
+    /// The search must end even in a full namespace, so its note may use the overdraft.
+    fn operation(self, write: Write) -> Operation {
+        match self {
+            Self::Roster => write.into(),
+            Self::RestoredLocks(_) => finishing(write),
         }
     }
 
@@ -65,7 +73,8 @@ impl Spawner {
                 let plaintext = Plaintext::hidden(Space::Status, &note.name(), ballot, Some(new));
                 housekeeping(&plaintext, ballot, wall)
             });
-            let saved = handle.start(key, Write { takes_rubbish: true, ..write }.into()).await?;
+            let write = note.operation(Write { takes_rubbish: true, ..write });
+            let saved = handle.start(key, write).await?;
             Ok(amended(saved.found.as_deref()))
         })
     }
