@@ -40,5 +40,5 @@ A lookup has one more byte. A member keeps an id and a fingerprint for each open
 ## What stays open
 
 The write still waits for a writer if a voter that leaves is later than that. So it does if one that stays reboots, or accepts another write and restarts, before the newcomer has merged.
-So it does if the newcomer then loses its disk before the others have heard from it. In seed 2033 they had 119 ms, and listed one key at a time.
+So it does if the newcomer then loses its disk before the others have heard from it. Seed 2033 does that, and holds back every voter's pass meanwhile. So it did not help to have members look up their open tops as soon as the change had settled, and I took that out.
 Those are cases of [the lost vote](restart-forgets-what-is-final.md#what-stays-open), and `status` is as it was.
