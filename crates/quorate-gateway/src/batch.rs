@@ -135,6 +135,7 @@ impl Batch {
             let (mut cutoffs, effort) = (before.clone(), Effort::default());
             // Only a new version tells a watcher that the key has been written.
             let mut is_written = false;
+            let mut has_refused = false;
             replies.clear();
             room.clear();
             *sole_write = None;
@@ -145,10 +146,16 @@ impl Batch {
                     continue;
                 } else if !action.method().is_repeatable() && !self.judge.admits(*received, &before)
                 {
-                    replies.push(Err(Failure::not_applied(SUPERSEDED)));
+                    // Once its one key is overwritten, nothing shows whether it was applied before.
+                    let is_isolated = before.show_overwrite_since(*received);
+                    replies.push(Err(Failure { is_isolated, ..Failure::not_applied(SUPERSEDED) }));
+                    has_refused |= !is_isolated;
                     continue;
                 } else if is_blind && !is_written && !action.is_blind() {
                     // An overwrite is not shown the content, so the steps behind a refused one can't use it.
+                    break;
+                } else if has_refused && !action.is_read() {
+                    // Only its connection knows whether it may follow a write that has failed.
                     break;
                 }
                 // This run will not count, and each search would stop at the same page.

@@ -20,7 +20,7 @@ use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::limits::ALLOWANCE;
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
-use crate::order::Judge;
+use crate::order::{Judge, SUPERSEDED};
 use crate::reading::EarlyReading;
 use crate::resources::Resources;
 use crate::resp::Reply;
@@ -203,6 +203,7 @@ pub(crate) async fn run_transaction(
     match run_quickly((&transaction, &keys), resources, deadlines, fits.clone()).await? {
         Ok(reply) => Ok(Done::Reply(reply)),
         Err(Halt::NoRoom) => Err(Failure::not_applied(NO_ROOM)),
+        Err(Halt::Superseded) => Err(Failure::not_applied(SUPERSEDED)),
         Err(Halt::Slow) => {
             let transaction = transaction.lock().expect("never poisoned").clone();
             if transaction.is_combined() {

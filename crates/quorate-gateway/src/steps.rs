@@ -174,7 +174,7 @@ impl Steps {
     pub(crate) fn end(&mut self, id: StepId, outcome: Outcome) -> Option<StepId> {
         self.reply_bytes += size(&outcome);
         if let Err(failure) = &outcome {
-            self.has_lost_write |= failure.is_transient() && self[id].may_write;
+            self.has_lost_write |= failure.halts() && self[id].may_write;
         }
         let step = &mut self[id];
         (step.state, step.ticket) = (State::Ended(outcome), None);

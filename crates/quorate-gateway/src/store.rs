@@ -10,7 +10,10 @@ use foldhash::fast::FixedState;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use quorate_client::{Client, Error, ErrorKind, Pager, Provenance, Reason, Rewrite, TransactionId};
+use quorate_client::ErrorKind::{BadRecord, InvalidInput, NoRoom, WrongKind};
+use quorate_client::{
+    Cause, Client, Error, ErrorKind, Pager, Provenance, Reason, Rewrite, TransactionId,
+};
 use tokio::time::Instant;
 
 use crate::action::{Value, convert};
@@ -80,6 +83,8 @@ pub(crate) struct Failure {
     pub(crate) is_timeout: bool,
     /// Whether the namespace is full.
     pub(crate) lacks_room: bool,
+    /// Whether the writes behind it may go on, as when it has passed a limit or a quota, and so is at fault itself.
+    pub(crate) is_isolated: bool,
     /// The transaction whose outcome is unknown, if it can be resolved.
     pub(crate) attempt: Option<TransactionId>,
     pub(crate) cause: Arc<str>,
@@ -94,9 +99,14 @@ impl Failure {
             is_overload,
             is_timeout,
             lacks_room,
+            is_isolated: false,
             attempt: None,
             cause: cause.into(),
         }
+    }
+
+    pub(crate) fn own_fault(cause: &str) -> Self {
+        Self { is_isolated: true, ..Self::not_applied(cause) }
     }
 
     pub(crate) fn unknown(cause: &str) -> Self {
@@ -108,7 +118,12 @@ impl Failure {
         Self { attempt: Some(attempt), ..Self::unknown(&format!("{cause}{RESOLVE} {attempt}")) }
     }
 
-    /// Whether it is due to the state of the cluster or the gateway, and so is not the command's own fault.
+    /// Whether a write that fails so refuses those behind it in an ordered pipeline, which may depend on it.
+    pub(crate) fn halts(&self) -> bool {
+        !self.is_isolated || self.outcome_unknown || self.is_transient()
+    }
+
+    /// Whether it is due to an outage, overload or the timeout.
     pub(crate) fn is_transient(&self) -> bool {
         self.is_outage || self.is_overload || self.is_timeout
     }
@@ -142,12 +157,15 @@ impl From<Error> for Failure {
         let is_outage = error.kind() == ErrorKind::Unavailable;
         let is_overload = error.kind() == ErrorKind::Overloaded;
         let is_timeout = error.kind() == ErrorKind::Timeout;
+        let is_isolated = *reason == Reason::Protocol(Cause::ReadOnly)
+            || matches!(error.kind(), InvalidInput | WrongKind | BadRecord | NoRoom);
         Self {
             outcome_unknown: error.is_outcome_unknown(),
             is_outage,
             is_overload,
             is_timeout,
-            lacks_room: error.kind() == ErrorKind::NoRoom,
+            lacks_room: error.kind() == NoRoom,
+            is_isolated,
             attempt: error.transaction(),
             cause,
         }

@@ -18,7 +18,7 @@ pub(crate) use self::packed::Packed;
 use crate::action::{Action, Cell, convert};
 use crate::command::Gather;
 use crate::effort::{Allows, Effort};
-use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
+use crate::order::{Cutoffs, Judge, Reach, Received};
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::scripts::{Eval, Taken};
@@ -44,6 +44,8 @@ pub(crate) enum Halt {
     NoRoom,
     /// It would keep its thread for too long.
     Slow,
+    /// A later command has ended it.
+    Superseded,
 }
 
 /// A key's version at `WATCH`, once that has been read.
@@ -379,7 +381,7 @@ impl Transaction {
     ) -> Result<Reply, Halt> {
         let writable = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
         if !self.is_admitted(writable.map(|(_, annotation)| annotation)) {
-            return Ok(Failure::not_applied(SUPERSEDED).into_reply());
+            return Err(Halt::Superseded);
         }
         let times = self.reading.as_ref().map(Reading::now);
         let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
@@ -415,7 +417,7 @@ impl Transaction {
         for (content, value) in contents.iter_mut().zip(values) {
             *content = value.map(convert);
         }
-        Ok(outcome?.unwrap_or_else(|cause| Failure::not_applied(&cause).into_reply()))
+        Ok(outcome?.unwrap_or_else(|cause| Failure::own_fault(&cause).into_reply()))
     }
 
     /// Runs the commands on `cells`, and gives the reply, or why none of it may be applied. It halts

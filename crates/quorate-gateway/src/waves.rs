@@ -6,7 +6,7 @@
 //! | After | What happens |
 //! |---|---|
 //! | A write of unknown outcome | It is resolved or settled before the next wave starts |
-//! | A write that timed out, or met overload | Later writes are refused, until the peer has been told and its input is empty |
+//! | A write that failed through no fault of its own | Later writes are refused, until the peer has been told and its input is empty |
 //! | A transaction of several commands that was not applied | They start again in smaller waves, so that each fails only by itself |
 //!
 //! This part does no I/O. It is told of commands and their outcomes, and says what to start.
@@ -393,12 +393,12 @@ impl Waves {
 
     /// Notes how the oldest command has ended.
     fn conclude(&mut self, outcome: Outcome, may_write: bool) {
+        if may_write && outcome.as_ref().is_err_and(Failure::halts) {
+            self.halted_until = u64::MAX;
+        }
         match &outcome {
             Err(failure) if failure.outcome_unknown || failure.is_transient() => {
                 self.held_back.start = self.end();
-                if may_write {
-                    self.halted_until = u64::MAX;
-                }
                 if failure.outcome_unknown {
                     self.doubt = Doubt::Open(failure.attempt);
                 }

@@ -14,7 +14,7 @@ pub(crate) const HALTED: &str =
     "an earlier write in the pipeline has failed, and this must follow it";
 
 impl<S: Store> Lanes<S> {
-    /// Has a write that fails for a transient cause refuse the later ones, and lists the keys that are in doubt.
+    /// Has a write that fails through no fault of its own refuse the later ones, and lists the keys that are in doubt.
     pub(crate) fn keep_order(&mut self) {
         self.doubted = Some(Vec::new());
     }

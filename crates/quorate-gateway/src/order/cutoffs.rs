@@ -157,6 +157,12 @@ impl Cutoffs {
         earliest + KEPT / 2 < write.now || self.0.iter().any(ends)
     }
 
+    /// Whether the key has been overwritten since a write was received, and not settled or erased after that.
+    pub(crate) fn show_overwrite_since(&self, received: Received) -> bool {
+        let later = self.0.iter().filter(|it| received.earliest < it.time);
+        later.map(|it| it.lag).min().is_some_and(|lag| lag > 0)
+    }
+
     /// A gateway whose clock was set back leaves two cutoffs. One keeps the order of its own commands, and
     /// the other is for gateways that would take that one for a fast clock's.
     pub(super) fn raise(&mut self, write: &Write, reach: Reach) {

@@ -104,7 +104,8 @@ pub(crate) async fn run(
             }
             Some(Ran::Refused(failure)) => return Err(failure),
             Some(Ran::Stopped(stop)) => {
-                return Err(Failure::not_applied(&cause_of(stop, &transaction)));
+                let (cause, is_isolated) = (cause_of(stop, &transaction), stop != Stop::Time);
+                return Err(Failure { is_isolated, ..Failure::not_applied(&cause) });
             }
             Some(Ran::NeedsLocks(places)) => {
                 places.into_iter().for_each(|place| keys[place].may_write = true);

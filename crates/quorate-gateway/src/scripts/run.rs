@@ -79,6 +79,10 @@ impl Ran {
         Self::Refused(Failure::not_applied(cause))
     }
 
+    fn at_fault(cause: &str) -> Self {
+        Self::Refused(Failure::own_fault(cause))
+    }
+
     pub(super) fn overloaded(cause: &str) -> Self {
         Self::Refused(Failure { is_overload: true, ..Failure::not_applied(cause) })
     }
@@ -133,7 +137,7 @@ impl Scope {
             (Some(ending), _) if !has_missed => ending,
             (_, Err(Halt::NoRoom)) if !has_missed => Ran::Stopped(Stop::Memory),
             (_, Err(Halt::Slow)) if !has_missed => Ran::Stopped(Stop::Time),
-            (_, Ok(Err(cause))) if !has_missed => Ran::refused(&cause),
+            (_, Ok(Err(cause))) if !has_missed => Ran::at_fault(&cause),
             _ if let Some(deadline) = run.outlived.filter(|_| !has_missed && !is_judged_again) => {
                 Ran::InDoubt(deadline, None)
             }
@@ -212,7 +216,7 @@ impl Run<'_> {
         let Commands { told_time, refusal, touched, .. } = host;
         told_time.into_iter().for_each(|time| self.note_time(time, &touched));
         let ending = match (ended, refusal) {
-            (Ok(Reply::Error(_)), Some(cause)) => Ran::refused(&cause),
+            (Ok(Reply::Error(_)), Some(cause)) => Ran::at_fault(&cause),
             (Ok(reply), _) => {
                 eval.habits.has_run.set(true);
                 return Some(reply);
@@ -401,7 +405,7 @@ impl Commands<'_, '_> {
         self.eval.habits.strays.set(true);
         if run.declared + run.used.len() >= MAX_KEYS {
             let cause = format!("a script may use {MAX_KEYS} keys");
-            return run.end(Ran::refused(&cause));
+            return run.end(Ran::at_fault(&cause));
         }
         if place == self.cells.len() {
             self.cells.push(Cell::new(None, run.times));

@@ -68,7 +68,7 @@ use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use macro_rules_attribute::apply;
-use quorate_client::{Annotated, Provenance};
+use quorate_client::{Annotated, Cause, Error, Provenance};
 use quorate_engine::client::Times;
 use quorate_engine::composite::Answer;
 use quorate_protocol::time::{Micros, SECOND};
@@ -88,7 +88,7 @@ use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::listing::Listings;
 use crate::mend;
 use crate::metrics::Metrics;
-use crate::order::{Arrivals, Sender};
+use crate::order::{Arrivals, SUPERSEDED, Sender};
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
@@ -119,7 +119,9 @@ enum Fate {
     After(u64),
     /// The same, and later operations of its key don't wait for it, as when it has met a lock.
     Overtaken(u64),
+    /// It fails by its own fault.
     NotApplied,
+    WrongClock,
     /// A full namespace refuses it.
     NoRoom,
     /// The same, only if it leaves a value of more bytes than this.
@@ -188,7 +190,7 @@ impl Memory {
         (kind, load): (&'static str, usize),
         written: Vec<Bytes>,
         deadline: Instant,
-        effect: impl FnOnce(&mut State) -> Done + Send + 'static,
+        effect: impl FnOnce(&mut State) -> Found + Send + 'static,
     ) -> BoxFuture<'static, Found> {
         let memory = self.clone();
         let mut state = self.0.lock().unwrap();
@@ -212,6 +214,7 @@ impl Memory {
                     sleep(Duration::from_millis(delay)).await
                 }
                 Fate::NotApplied
+                | Fate::WrongClock
                 | Fate::NoRoom
                 | Fate::RoomFor(_)
                 | Fate::Unknown
@@ -236,27 +239,28 @@ impl Memory {
                 _ => None,
             };
             let apply = || effect(&mut state);
-            let full = Failure { lacks_room: true, ..Failure::not_applied("full") };
+            let full = Failure { lacks_room: true, ..Failure::own_fault("full") };
             let unknown = Failure::unknown("deadline");
             match fate {
                 Fate::Needs(_) if is_hopeless => Err(Failure::not_applied("deadline")),
-                Fate::After(_) | Fate::Overtaken(_) | Fate::Queued(_) | Fate::Needs(_) => {
-                    Ok(apply())
-                }
+                Fate::After(_) | Fate::Overtaken(_) | Fate::Queued(_) | Fate::Needs(_) => apply(),
                 Fate::Outage => Err(Failure { is_outage: true, ..Failure::not_applied("down") }),
                 Fate::Shed(_) => Err(Failure { is_overload: true, ..Failure::not_applied("busy") }),
                 Fate::NoRoom => Err(full),
                 Fate::RoomFor(_) => {
                     let (done, before) = (apply(), before.expect("it was copied"));
                     if state.values.values().flatten().all(|it| it.bytes.len() <= before.0) {
-                        return Ok(done);
+                        return done;
                     }
                     (_, state.values, state.annotations) = before;
                     Err(full)
                 }
-                Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
+                Fate::NotApplied => Err(Failure::own_fault("no\r\nquorum")),
+                Fate::WrongClock => {
+                    Err(Error::from(Cause::ClockSkew { group: 0, millis: 9000 }).into())
+                }
                 Fate::Unknown => {
-                    apply();
+                    _ = apply();
                     Err(unknown)
                 }
                 Fate::Stalled | Fate::Hung => Err(unknown),
@@ -352,7 +356,7 @@ impl Queue for Calls {
                             annotations.insert(key, new.annotation);
                         }
                     }
-                    Operation::Clock => return Done::Reading(reading()),
+                    Operation::Clock => return Ok(Done::Reading(reading())),
                     Operation::Call(Call::Transact(mut transaction), _) => {
                         if transaction.lacks_time() {
                             transaction.set_time(began);
@@ -365,7 +369,10 @@ impl Queue for Calls {
                         let reply =
                             match transaction.run(&mut contents, &mut new, (written, &pages), fits)
                             {
-                                Err(Halt::NoRoom) => Failure::not_applied(NO_ROOM).into_reply(),
+                                Err(Halt::NoRoom) => return Err(Failure::not_applied(NO_ROOM)),
+                                Err(Halt::Superseded) => {
+                                    return Err(Failure::not_applied(SUPERSEDED));
+                                }
                                 reply => reply.unwrap(),
                             };
                         annotations.extend(transaction.keys().cloned().zip(new));
@@ -375,7 +382,7 @@ impl Queue for Calls {
                                 .cloned()
                                 .zip(contents.into_iter().map(|it| it.map(convert))),
                         );
-                        return Done::Reply(reply);
+                        return Ok(Done::Reply(reply));
                     }
                     Operation::Call(Call::Mend(mends), _) => {
                         let read = |key| values.get(key).cloned().flatten();
@@ -386,12 +393,14 @@ impl Queue for Calls {
                             };
                             Ok(mend.keys.iter().map(|key| read(key).map(kept)).collect())
                         });
-                        return Done::Reply(mend::reply(&mends, results).unwrap());
+                        return Ok(Done::Reply(mend::reply(&mends, results).unwrap()));
                     }
-                    Operation::Call(Call::Resolve(_), _) => return Done::Reply(Reply::Integer(0)),
+                    Operation::Call(Call::Resolve(_), _) => {
+                        return Ok(Done::Reply(Reply::Integer(0)));
+                    }
                     Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
                 }
-                Done::Value(found, provenance)
+                Ok(Done::Value(found, provenance))
             },
         );
         let call = match gives_up {

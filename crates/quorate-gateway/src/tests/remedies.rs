@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway, apply, each};
+use super::{Fate, Gateway, IS_ORDERED, apply, each};
 use crate::limits::DEFAULT_TIMEOUT;
 
 const MOMENT: Duration = Duration::from_millis(5);
@@ -40,7 +40,8 @@ async fn a_write_far_behind_is_refused_once_its_key_has_been_settled_or_overwrit
             assert!(!other.ask(remedy).await.starts_with('-'));
             let replies = shared.first_lines(transactions + 2).await;
             let refused = replies.iter().enumerate().filter(|(_, reply)| *reply != "+OK");
-            assert_eq!(Vec::from_iter(refused.map(|(place, _)| place)), [transactions]);
+            let expected = transactions..=transactions + usize::from(IS_ORDERED.get());
+            assert_eq!(Vec::from_iter(refused.map(|(place, _)| place)), Vec::from_iter(expected));
             assert_eq!(other.ask("GET k").await, value);
             assert_eq!(shared.ask("SET k 3").await, "+OK|");
         }

@@ -6,7 +6,7 @@ use quorate_client::{Kind, MAX_VALUE};
 use quorate_protocol::record::MAX_NAME;
 use tokio::time::{Instant, sleep};
 
-use super::{Fate, Gateway, Peer, Value, apply};
+use super::{Fate, Gateway, IS_ORDERED, Peer, Value, apply};
 use crate::limits::DEFAULT_TIMEOUT;
 
 #[apply(both_modes)]
@@ -95,15 +95,17 @@ async fn merged_transactions_share_an_unknown_outcome_but_no_refusal() {
 }
 
 #[apply(both_modes)]
-async fn a_cutoff_ends_only_its_own_transaction_in_a_merged_pipeline() {
+async fn a_cutoff_ends_no_transaction_for_being_merged_with_its_own() {
     let gateway = Gateway::new();
     gateway.script([Fate::Overtaken(500)]);
     let mut closed = gateway.send_and_close("MSET h 1 a 1|MSET h 2 k old|MSET h 3 b 1").await;
     let mut other = gateway.sibling(0).connect();
     assert_eq!(other.ask("SET k new").await, "+OK|");
     let codes = closed.first_lines(3).await.into_iter().map(|it| it[..3].to_owned());
-    assert_eq!(Vec::from_iter(codes), ["+OK", "-NO", "+OK"]);
-    assert_eq!(other.ask("GET k|GET h").await, "$3|new|$1|3|");
+    // In an ordered pipeline, no write follows the one that it ends.
+    let (last, left) = if IS_ORDERED.get() { ("-NO", 1) } else { ("+OK", 3) };
+    assert_eq!(Vec::from_iter(codes), ["+OK", "-NO", last]);
+    assert_eq!(other.ask("GET k|GET h").await, format!("$3|new|$1|{left}|"));
 }
 
 /// Sends transactions that merge, and still take several timeouts. The last one writes `k`.

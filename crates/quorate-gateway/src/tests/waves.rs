@@ -155,8 +155,8 @@ async fn a_command_that_is_at_fault_fails_alone_and_in_its_place() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_write_follows_one_that_timed_out_or_met_overload() {
-    for fate in [Fate::Shed(0), Fate::Outage, Fate::Needs(2000), Fate::Unknown] {
+async fn no_write_follows_one_that_failed_through_no_fault_of_its_own() {
+    for fate in [Fate::Shed(0), Fate::Outage, Fate::Needs(2000), Fate::Unknown, Fate::WrongClock] {
         // The first two of the last are served by one lane, in two operations.
         for first in
             ["MSET a 1 b 1|SETTLE z", "SET a 1|SETTLE z", "INCR lock|SET lock 2|SETTLE lock"]
@@ -169,6 +169,28 @@ async fn no_write_follows_one_that_timed_out_or_met_overload() {
             let rest = codes.split_once('|').unwrap().1.replace("-NOTAPPLIED", "");
             assert_eq!(rest.trim_matches('|'), "+PONG", "{first} {fate:?}");
             assert_eq!(peer.codes("DEL lock").await, ":1", "{first} {fate:?}");
+        }
+    }
+}
+
+/// The write is an update, an overwrite or a transaction. What follows it comes before the settle, or after.
+#[tokio::test(start_paused = true)]
+async fn no_write_follows_one_that_another_connection_has_ended() {
+    for write in ["DECR a", "SET a 1", "MSET a 1 c 1"] {
+        for (early, late) in [("INCR b\n", ""), ("", "INCR b\n"), ("", "INCR a\n")] {
+            let gateway = Gateway::new();
+            let (mut peer, mut other) = (gateway.connect(), gateway.sibling(0).connect());
+            gateway.script([Fate::After(500)]);
+            peer.send("SETTLE slow\n").await;
+            sleep(MOMENT).await;
+            peer.send(format!("{write}\n{early}")).await;
+            sleep(MOMENT).await;
+            assert_eq!(other.codes("SETTLE a").await, "$-1");
+            peer.send(late).await;
+            let replies = peer.first_lines(3).await;
+            assert!(replies[1].starts_with("-NOTAPPLIED another connection"), "{replies:?}");
+            assert_eq!(other.codes("EXISTS a b c").await, ":0", "{write} {early} {late}");
+            assert_eq!(peer.codes("INCR b").await, ":1");
         }
     }
 }
