@@ -119,6 +119,8 @@ fn samples() -> String {
         ("undecided", failed(Failure { attempt: Some(attempt), ..Failure::unknown("why") })),
         ("outage", failed(Failure { is_outage: true, ..failure.clone() })),
         ("overload", failed(Failure { is_overload: true, ..failure.clone() })),
+        ("no-room", failed(Failure { lacks_room: true, ..failure.clone() })),
+        ("own-fault", failed(Failure::own_fault("why"))),
         ("timeout", failed(Failure { is_timeout: true, ..failure })),
         ("declined", Response::Finished(1, Finish::Declined)),
         ("unknown", Response::Finished(1, Finish::Unknown)),
