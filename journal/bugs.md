@@ -14,6 +14,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
+| Old restores | After a restore by 0.4.1 or earlier, an erased charter that returns before `namespace reopen` can void unfinished writes. One blocks its key while a member is down, and those of two signers that the charter has forgotten block it with no fault | [known_issue_rival_writes_of_forgotten_signers_block_their_key_after_an_old_restore](../crates/quorate-member/tests/hostile/erased_charters.rs) | [old-restores-rival-writes-block-their-key](bugs/old-restores-rival-writes-block-their-key.md) |
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-member/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-member/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
 | K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate](../crates/quorate-engine/src/composite/window.rs) | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
 | Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, [known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout](../crates/quorate-gateway/src/tests/crowds.rs) | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |

@@ -118,7 +118,7 @@ A restore or a salvage now [waits for the owner](closing-a-namespace.md), so eve
 | Test | Change |
 |---|---|
 | `an_owner_shuts_…_out_before…` (four), and the known issue of the lost record | The owner can no longer go first. In `…never_gets_in…`, the credential keeps trying while `reopen` runs |
-| `hostile/erased_charters.rs` | The writes are made after the reopening, and member 3 stays down for the whole update. A signer whose revocation the restore has kept is a liar's. Two tests also keep the restore of 0.4.1 |
+| `hostile/erased_charters.rs` | The writes are made after the reopening, and member 3 stays down for the whole update. A signer whose revocation the restore has kept is a liar's. The seven tests of void writes that passed in 0.4.1 also keep their old form, after a restore by that release |
 | `a_member_that_hears_of_a_recovery…` (two) | The same verdicts, from the closure |
 | `a_recovery_from_a_client_delays_writes_by_a_round_trip_to_the_peers` | Deleted with that delay. `a_restore_by_an_earlier_release_needs_no_owner` takes its place |
 | `decide_copies_of_different_ages`, `a_restore_beside_a_declared_member_serves_readers` | `cluster restore` no longer waits for its era, so `reopen` and a listing must succeed instead |

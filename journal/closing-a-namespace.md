@@ -62,10 +62,9 @@ A charter that names no recovery has its old bytes. A recovery of an earlier rel
 
 - The owner's race with `cluster restore` (`offer_charter`), and the rules for when an erased charter was still in time.
 - A member's search for the charter after it had heard of a recovery.
-- Counting the void writes of different signers together (`takers`, `has_outlasted`).
 - The wait of `cluster restore` for its eras, which could need a writer. `reopen` is that writer.
 
-One rule stays for restores by earlier releases, and for copies of another history: a void write from before the last recovery counts if f+1 members hold it.
+One rule stays for restores by earlier releases, and for copies of another history: a void write from before the last recovery counts if f+1 members hold it, or have taken void writes that imply it. The second half went at first, and [came back](bugs/old-restores-rival-writes-block-their-key.md).
 
 ## The cost
 

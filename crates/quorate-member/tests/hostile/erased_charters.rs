@@ -79,23 +79,39 @@ fn update_under(
 fn bring_back(group: &mut Group, erased: fn(&Group) -> Charter) {
     // Its era is the last before the restore, whatever it has voided.
     let erased = Charter { era: Era(2), ..erased(group) };
+    offer(group, erased);
+}
+
+fn offer(group: &mut Group, erased: Charter) {
     let erased = Request::Era(eras::sign(group, erased));
     eras::tell(group, 0..4, &erased);
     group.set_script(|_, _, _| MILLISECOND);
     group.run(30 * SECOND);
 }
 
-/// The same after a restore by release 0.4.1, in which the erased charter voids the thief after the fact.
-fn update_after_an_old_restore(members: Range<usize>, value: &'static str) -> Option<Vec<u8>> {
+/// The same after a restore by release 0.4.1, in which the erased charter voids the writers after the fact.
+fn update_after_an_old_restore(
+    erased: fn(&Group) -> Charter,
+    writes: &[Unfinished],
+) -> Option<Vec<u8>> {
+    const ERA: u32 = 5;
     let mut group = Group::new();
-    let (kept, thief, restore) =
-        (group.writer(1), thief(&group), old_recovery(&group, 0, RESTORED));
+    let (kept, restore) = (group.writer(1), old_recovery(&group, 0, ERA));
     order(&mut group, &restore);
     group.run(SECOND);
     group.set_script(|_, _, _| NEVER);
-    assert!(store(&mut group, (&thief, RESTORED), members, value));
-    bring_back(&mut group, rotated);
+    for (seed, members, value) in writes {
+        assert!(store(&mut group, (&kept.sibling(key(*seed)), ERA), members.clone(), value));
+    }
+    let erased = erased(&group);
+    offer(&mut group, erased);
     update(group, &kept, SECOND)
+}
+
+/// Checks what an update finds after both kinds of restore.
+fn assert_finds(charters: [fn(&Group) -> Charter; 2], writes: &[Unfinished], value: Option<&str>) {
+    assert_eq!(update_under(charters, writes), value.map(Into::into));
+    assert_eq!(update_after_an_old_restore(charters[1], writes), value.map(Into::into));
 }
 
 /// What an update of the first key finds, while member 3 is silent for so long.
@@ -110,31 +126,23 @@ fn update(group: Group, writer: &Writer, silence: Micros) -> Option<Vec<u8>> {
 
 #[test]
 fn a_write_that_two_members_took_before_its_signers_charter_returned_is_finished() {
-    assert_eq!(update_under([first, rotated], &[(50, 0..2, "taken")]), Some("taken".into()));
-    assert_eq!(update_after_an_old_restore(0..2, "taken"), Some("taken".into()));
+    assert_finds([first, rotated], &[(50, 0..2, "taken")], Some("taken"));
 }
 
 #[test]
 fn rival_writes_of_one_signer_from_before_its_charter_returned_block_no_key() {
-    assert_eq!(
-        update_under([first, rotated], &[(50, 0..1, "taken"), (50, 1..2, "taken")]),
-        Some("taken".into())
-    );
+    assert_finds([first, rotated], &[(50, 0..1, "taken"), (50, 1..2, "taken")], Some("taken"));
 }
 
 /// A liar could show it.
 #[test]
 fn a_void_signers_write_that_one_member_holds_is_not_finished() {
-    assert_eq!(update_under([rotated, rotated], &[(50, 0..1, "stolen")]), None);
-    assert_eq!(update_after_an_old_restore(0..1, "stolen"), None);
+    assert_finds([rotated, rotated], &[(50, 0..1, "stolen")], None);
 }
 
 #[test]
 fn rival_writes_of_two_signers_from_before_a_charter_returned_block_no_key() {
-    assert_eq!(
-        update_under([first, rotated], &[(50, 0..1, "one"), (51, 1..2, "other")]),
-        Some("other".into())
-    );
+    assert_finds([first, rotated], &[(50, 0..1, "one"), (51, 1..2, "other")], Some("other"));
 }
 
 fn revoked_once(group: &Group) -> Charter {
@@ -149,9 +157,9 @@ fn revoked_in_turn(group: &Group) -> Charter {
 #[test]
 fn of_two_void_signers_only_the_one_that_was_revoked_later_is_believed() {
     let mut writes = [(50, 0..1, "earlier"), (51, 1..2, "later")];
-    assert_eq!(update_under([revoked_once, revoked_in_turn], &writes), Some("later".into()));
+    assert_finds([revoked_once, revoked_in_turn], &writes, Some("later"));
     writes.reverse();
-    assert_eq!(update_under([revoked_once, revoked_in_turn], &writes), Some("later".into()));
+    assert_finds([revoked_once, revoked_in_turn], &writes, Some("later"));
 }
 
 /// It leaves out writer 50.
@@ -169,13 +177,13 @@ fn rotated_twice(group: &Group) -> Charter {
 #[test]
 fn a_signer_that_an_earlier_rotation_left_out_replaces_no_later_ones_write() {
     let writes = [(51, 1..2, "taken"), (50, 0..1, "stolen")];
-    assert_eq!(update_under([rotated_once, rotated_twice], &writes), Some("taken".into()));
+    assert_finds([rotated_once, rotated_twice], &writes, Some("taken"));
 }
 
 #[test]
 fn rival_writes_of_two_signers_that_a_second_rotation_left_out_block_no_key() {
     let writes = [(51, 0..1, "one"), (52, 1..2, "other")];
-    assert_eq!(update_under([first, rotated_twice], &writes), Some("other".into()));
+    assert_finds([first, rotated_twice], &writes, Some("other"));
 }
 
 #[test]
@@ -184,14 +192,21 @@ fn a_write_from_before_a_charter_returned_blocks_no_key_while_a_member_is_down()
     assert_eq!(update_under([first, revoked_in_turn], &[(50, 0..1, "taken")]), None);
 }
 
+fn rotated_thrice(group: &Group) -> Charter {
+    let kept = [(group.writer(1).key.public(), "".into())];
+    rotated_twice(group).rotate(Era(4), kept.into()).unwrap().finish_rotation()
+}
+
 #[test]
 fn rival_writes_of_two_signers_that_a_charter_has_forgotten_block_no_key() {
-    let thrice = |group: &Group| {
-        let kept = [(group.writer(1).key.public(), "".into())];
-        rotated_twice(group).rotate(Era(4), kept.into()).unwrap().finish_rotation()
-    };
-    let found = update_under([first, thrice], &[(51, 0..1, "one"), (52, 1..2, "other")]);
+    let found = update_under([first, rotated_thrice], &[(51, 0..1, "one"), (52, 1..2, "other")]);
     assert_eq!(found, Some("other".into()));
+}
+
+#[test]
+#[should_panic(expected = "the key is stuck")]
+fn known_issue_rival_writes_of_forgotten_signers_block_their_key_after_an_old_restore() {
+    update_after_an_old_restore(rotated_thrice, &[(51, 0..1, "one"), (52, 1..2, "other")]);
 }
 
 #[test]

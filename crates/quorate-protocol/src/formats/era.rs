@@ -227,6 +227,20 @@ impl Charter {
             .map_or(Some(self.era), |void| Some(self.era.min(Era(void.0.checked_sub(1)?))))
     }
 
+    /// Whether it shows that it has voided `signer` no earlier than `other`.
+    pub fn has_outlasted(&self, signer: &PublicKey, other: &PublicKey) -> bool {
+        let Some((own, others)) = self.void_from(signer).zip(self.void_from(other)) else {
+            return false;
+        };
+        // A rotation forgets whom earlier ones left out, and they then seem void from its own era.
+        let rotations = self.retired.keys().chain([&self.keyring.previous, &self.keyring.current]);
+        let may_be_forgotten =
+            rotations.filter(|it| **it > Era::FIRST).skip(1).any(|it| *it == own)
+                || own <= self.records_from;
+        let is_left_out = matches!(self.listed.get(signer), Some(Listing::LeftOut(_)));
+        others <= own && (is_left_out || !may_be_forgotten)
+    }
+
     fn void_from(&self, signer: &PublicKey) -> Option<Era> {
         match self.listed.get(signer) {
             Some(Listing::Member(_)) => None,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Context;
+use crate::crypto::PublicKey;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
 use crate::formats::certificate::Certificate;
@@ -189,7 +190,8 @@ impl Known {
     }
 
     /// Nothing shows when a signature was made. So if the signer's credential has ended, an honest member must
-    /// [back](Answer::backs) the write. If a charter voids it, one must hold it.
+    /// [back](Answer::backs) the write. If a charter voids it, one must hold it, or have taken a write which shows
+    /// that no such charter was in force.
     fn is_signed(&mut self, cx: &mut impl Context, tally: &Tally, rank: Rank) -> bool {
         let faults = cx.faults();
         (0..self.entries.len()).any(|at| {
@@ -199,10 +201,23 @@ impl Known {
             let proof = entry.proof.check(|it| cx.is_signed(entry.member, &self.key, rank, it));
             let Some(&Proof { signer, .. }) = proof else { return false };
             if cx.is_void(&signer, rank.ballot) {
-                return faults.include_honest(holders(tally, rank.fingerprint));
+                return faults.include_honest(holders(tally, rank.fingerprint))
+                    || faults.include_honest(self.takers(cx, (&signer, rank.ballot)));
             }
             let is_backed = |end| faults.include_honest(tally.members(|it| it.backs(rank, end)));
             cx.ending(&signer).is_none_or(is_backed) || cx.is_overridden()
+        })
+    }
+
+    /// The members that have shown a top which [implies](Context::implies) that they would have taken `write`.
+    fn takers(
+        &self,
+        cx: &impl Context,
+        write: (&PublicKey, Ballot),
+    ) -> impl Iterator<Item = usize> {
+        self.entries.iter().filter_map(move |Entry { member, rank, proof, .. }| {
+            let (Evidence::Unchecked(proof) | Evidence::Valid(proof)) = proof else { return None };
+            cx.implies((&proof.signer, rank.ballot), write).then_some(*member)
         })
     }
 

@@ -52,6 +52,12 @@ pub trait Context: Mask {
         false
     }
 
+    /// Whether an honest member that took the void write `taken` would have taken the void write `other` too.
+    /// Each is given by its signer and ballot.
+    fn implies(&self, _taken: (&PublicKey, Ballot), _other: (&PublicKey, Ballot)) -> bool {
+        false
+    }
+
     /// How a writer's credential has ended, unless it has not or a charter voids it.
     fn ending(&self, _: &PublicKey) -> Option<Ending> {
         None

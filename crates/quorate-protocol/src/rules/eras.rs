@@ -203,6 +203,18 @@ impl Eras {
         self.admit(ballot) && ballot.form == Form::Write && Some(ballot.era) <= self.last_recovery()
     }
 
+    /// Whether an honest member that took one void write was under a charter that allowed the other too. Such writes
+    /// come from [before 0.5.0](Self::may_have_lacked_charter), and two rivals would else block their key for good.
+    pub fn implies(&self, taken: (&PublicKey, Ballot), other: (&PublicKey, Ballot)) -> bool {
+        let is_voided = |(signer, ballot): (&PublicKey, Ballot)| {
+            let is_real = self.may_have_lacked_charter(ballot) && !self.is_erased(ballot);
+            is_real && !self.charter.allows(signer, ballot.era)
+        };
+        [taken, other].into_iter().all(is_voided)
+            && taken.1.era == other.1.era
+            && (taken.0 == other.0 || self.charter.has_outlasted(other.0, taken.0))
+    }
+
     /// Whether anything but its charter began the latest era. A member can be in that one without the charter.
     pub fn is_in_recovery(&self) -> bool {
         self.erased.is_some() || self.last_recovery() >= Some(self.charter.era)

@@ -104,6 +104,10 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
         !self.cx.eras.counts(signer, ballot) || self.cx.eras.is_left_behind(ballot)
     }
 
+    fn implies(&self, taken: (&PublicKey, Ballot), other: (&PublicKey, Ballot)) -> bool {
+        self.cx.eras.implies(taken, other)
+    }
+
     fn ending(&self, signer: &PublicKey) -> Option<Ending> {
         self.cx.ending(signer)
     }
