@@ -1,5 +1,6 @@
 //! What a replica says of itself: its standing and its status. Nothing here decides whether it votes.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -59,7 +60,14 @@ pub(super) struct Report {
     /// By namespace, the serial number of the set, and whether it is a claim's.
     holdups: BTreeMap<(Namespace, u64, bool), Holdup>,
     last_reviewed: Option<Namespace>,
+    damage: RefCell<Damage>,
+}
+
+#[derive(Default)]
+struct Damage {
+    /// The tops that were unreadable at the last look.
     unreadable: BTreeSet<Key>,
+    count: u64,
 }
 
 impl<S: Storage> Replica<S> {
@@ -104,13 +112,20 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// How many tops are unreadable, and how many have ever been seen to be. Each look counts, since a top can be
+    /// mended before the next sweep, and a count that has been reported must not fall.
+    fn count_damage(&self) -> (u64, u64) {
+        let Damage { unreadable, count } = &mut *self.peers.report.damage.borrow_mut();
+        let before =
+            std::mem::replace(unreadable, self.store.unreadable_tops().into_iter().collect());
+        *count += unreadable.difference(&before).count() as u64;
+        (unreadable.len() as u64, *count)
+    }
+
     /// Counts newly damaged tops, and notes what holds back the next few namespaces.
     pub(super) fn review_namespaces(&mut self) {
+        self.count_damage();
         let (now, report) = (self.now.steady, &mut self.peers.report);
-        let unreadable = BTreeSet::from_iter(self.store.unreadable_tops());
-        self.counters.damaged += unreadable.difference(&report.unreadable).count() as u64;
-        report.unreadable = unreadable;
-
         let (all, mut holdups) = (&self.sets.namespaces, std::mem::take(&mut report.holdups));
         let rest = all.range((report.last_reviewed.map_or(Unbounded, Excluded), Unbounded));
         let due = Vec::from_iter(rest.take(NAMESPACES_PER_SWEEP).copied());
@@ -214,8 +229,7 @@ impl<S: Storage> Replica<S> {
             let lag = if connected { lag.max(report.unlanded) } else { 0 };
             FeedStatus { peer, connected, lag, lies, last_offence }
         };
-        let unreadable = self.store.unreadable_tops();
-        let uncounted = unreadable.iter().filter(|key| !report.unreadable.contains(key)).count();
+        let (unreadable, damaged) = self.count_damage();
         Status {
             standing,
             wait: self.wait(),
@@ -227,16 +241,12 @@ impl<S: Storage> Replica<S> {
             disk_full: self.is_out_of_space(),
             lacks_room,
             free_bytes: self.store.space().free_bytes,
-            unreadable: unreadable.len() as u64,
+            unreadable,
             commit_age: self.staging.commit_age(self.now.steady),
             reached_by: self.sessions.reached_by(self.peers.mates()),
             release: quorate_protocol::status::release(),
             sessions: self.sessions.count() as u64,
-            counters: Counters {
-                refused: self.sessions.refused,
-                damaged: self.counters.damaged + uncounted as u64,
-                ..self.counters
-            },
+            counters: Counters { refused: self.sessions.refused, damaged, ..self.counters },
         }
     }
 }

@@ -103,6 +103,20 @@ fn a_copy_with_a_false_proof_mends_nothing() {
 }
 
 #[test]
+fn the_count_of_damage_keeps_a_top_that_was_mended_between_two_sweeps() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    assert!(write(&mut group, &writer, 0, put(0, 1)));
+    for count in 1..=5 {
+        group.disks[0].damage(writer.key_of(0));
+        assert_eq!(group.replicas[0].status().counters.damaged, count);
+        assert!(write(&mut group, &writer, 0, put(0, count + 1)));
+        let status = group.replicas[0].status();
+        assert_eq!((status.unreadable, status.counters.damaged), (0, count));
+    }
+}
+
+#[test]
 fn a_peer_is_never_told_that_an_unreadable_key_is_absent() {
     let (mut group, key) = stocked();
     damage_for_long(&mut group, key);
