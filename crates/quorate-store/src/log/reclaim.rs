@@ -155,6 +155,11 @@ fn room_to_move(segment: &Segment, is_newest: bool, appender: &Appender) -> u64 
     records + records / 32 + if is_newest { appender.checkpoint_bytes } else { 0 }
 }
 
+/// Whether it has the summary that a move in pieces needs, or can be given one.
+fn has_pieces(segment: &Segment) -> bool {
+    segment.is_summarized() || !segment.name.is_log1()
+}
+
 /// The emptiest segment that is worth compacting. The newest is the last resort, and only for
 /// dropped records or a disk that is nearly full. One that there is no room to move whole comes after even that,
 /// and is moved in pieces.
@@ -178,7 +183,7 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     // Moved records may grow, and a piece must give back what it took.
     let goes_in_pieces = |segment: &Segment| {
         appender.room.for_piece() > 0
-            && segment.is_summarized()
+            && has_pieces(segment)
             && !unreadable.contains_key(&segment.place)
             && segment.live_bytes() * 100 <= segment.length() * MAX_LIVE_PERCENT_WHEN_LOW
     };
@@ -220,7 +225,7 @@ impl Reclaimer<'_> {
             let newest = self.state.segments.read().order.last().map(|newest| newest.name);
             let is_newest = |victim: &Segment| Some(victim.name) == newest;
             let room = victim.as_ref().map_or(0, |victim| room_to_move(victim, false, appender));
-            in_pieces = !appender.room.can_move(room) && victim.iter().any(|it| it.is_summarized());
+            in_pieces = !appender.room.can_move(room) && victim.iter().any(|it| has_pieces(it));
             appender.room.pledge(if in_pieces { 0 } else { room });
             match &victim {
                 Some(victim) if is_newest(victim) => appender.seal(Claim::Compaction)?,
@@ -327,6 +332,14 @@ impl Reclaimer<'_> {
 
     /// The same, but it frees each piece's space before it moves the next. It stops if one does not fit.
     fn compact_in_pieces(&mut self, victim: &Segment) -> Result<(), Interrupted> {
+        // An open can't read frames past a hole, and one that was sealed on a full disk has no summary yet.
+        if !victim.is_summarized() {
+            let summarize = |_| victim.summarize(|| self.state.feed_end());
+            let bytes = victim.layout().bytes();
+            let written =
+                self.log.take_turn(|it| it.room.spend(Claim::Compaction, bytes, summarize));
+            written.map_err(CommitError::Failed)?;
+        }
         // Until a frame of this format follows them, an open reads the frames of `log-1` whole.
         let mut has_moved = false;
         for page in victim.pages() {
