@@ -41,4 +41,5 @@ A lookup has one more byte. A member keeps an id and a fingerprint for each open
 
 The write still waits for a writer if a voter that leaves is later than that. So it does if one that stays reboots, or accepts another write and restarts, before the newcomer has merged.
 So it does if the newcomer then loses its disk before the others have heard from it. Seed 2033 does that, and holds back every voter's pass meanwhile. So it did not help to have members look up their open tops as soon as the change had settled, and I took that out.
+All these now need the writer to have gone as well, or the voters to have restarted, since members [ask it for its votes](new-map-discards-forwarded-votes.md).
 Those are cases of [the lost vote](restart-forgets-what-is-final.md#what-stays-open), and `status` is as it was.

@@ -297,23 +297,24 @@ impl Passes {
         let Some(pass) = self.namespaces.get_mut(namespace) else { return };
         let (view, known) = (&self.view, self.view.numbers());
         let undecided = pass.receipts().undecided(&votes.root);
-        let Some((tree, counted)) = undecided.filter(|_| votes.epoch == view.group().epoch) else {
+        let Some(((tree, counted), voters)) = undecided.zip(view.voters_in(votes.epoch)) else {
             return;
         };
-        // A superseded vote is no receipt, but may still be part of a certificate.
+        // A superseded vote is no receipt, nor is one from an earlier map. Either may still be part of a certificate.
         let is_superseded = |(_, vote): &(Bitmap, Vote)| {
             view.member(vote.node).is_some_and(|it| vote.incarnations.get(it) < known.get(it))
         };
-        let needs_all = votes.votes.iter().any(is_superseded);
+        let needs_all = votes.epoch != view.group().epoch || votes.votes.iter().any(is_superseded);
         let claim = |(accepted, vote): &(Bitmap, Vote)| {
-            let member =
-                view.member(vote.node).filter(|_| vote.incarnations.len() == known.len())?;
-            let is_news = !(*accepted - counted[member]).is_empty();
-            (needs_all || is_news && is_of_latest(&known, member, &vote.incarnations))
+            let member = voters
+                .member(vote.node)
+                .filter(|_| vote.incarnations.len() == voters.members.len())?;
+            let is_news = || !(*accepted - counted[member]).is_empty();
+            (needs_all || is_news() && is_of_latest(&known, member, &vote.incarnations))
                 .then_some(())?;
             let statement =
                 vote.statement(votes.epoch, &AcceptedTree::new(&tree, *accepted)?.subject())?;
-            let key = &view.group().scope.members[member].1;
+            let key = &voters.members[member].1;
             let forwarded =
                 Forwarded { member, incarnations: vote.incarnations.to_vec(), accepted: *accepted };
             Some((forwarded, Claim::new(&view.cluster, key, &statement, &vote.signature)))
@@ -470,10 +471,12 @@ impl Passes {
     /// Follows a map that is on disk. A replica outside the group merges again.
     pub fn regroup(&mut self, group: Group) {
         let last = Vec::from_iter(self.view.nodes().filter(|_| !self.view.has_switched()));
+        let was_among_voters = self.view.is_among_voters();
         self.view.regroup(group);
         self.namespaces.for_each(Pass::forget_comparison);
         self.namespaces.for_each(|pass| pass.books_mut().enter_group(&self.view, &last));
-        self.start_over();
+        self.end_sessions();
+        self.namespaces.for_each(|pass| pass.regroup(&self.view, was_among_voters));
     }
 
     /// Says which groups the cluster has had, each with all the slots that it held then.
@@ -527,9 +530,13 @@ impl Passes {
         }
     }
 
-    fn start_over(&mut self) {
+    fn end_sessions(&mut self) {
         self.follower.start_over();
         self.feeder.close_all();
+    }
+
+    fn start_over(&mut self) {
+        self.end_sessions();
         self.namespaces.for_each(|pass| pass.start_over(&self.view));
     }
 }
@@ -584,17 +591,15 @@ impl Passes {
             Outcome::Votes(batches) => {
                 let known = cx.view.numbers();
                 for ((epoch, namespace, root), votes) in batches {
-                    let pass = self
-                        .namespaces
-                        .get_mut(&namespace)
-                        .filter(|_| epoch == cx.view.group().epoch);
-                    let Some(pass) = pass else { continue };
+                    let pass = self.namespaces.get_mut(&namespace);
+                    let Some((pass, voters)) = pass.zip(cx.view.voters_in(epoch)) else { continue };
+                    let receipts = votes.iter().filter(|_| epoch == cx.view.group().epoch);
                     for vote in
-                        votes.iter().filter(|it| is_of_latest(&known, it.member, &it.incarnations))
+                        receipts.filter(|it| is_of_latest(&known, it.member, &it.incarnations))
                     {
                         pass.count(cx, vote.member, root, vote.accepted);
                     }
-                    pass.choose(cx, root, Forwarded::certify(cx.view.faults(), &votes));
+                    pass.choose(cx, root, Forwarded::certify(voters.faults(), &votes));
                 }
             }
         }

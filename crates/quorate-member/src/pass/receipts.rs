@@ -53,15 +53,18 @@ pub(super) struct Receipts {
     weight: usize,
     /// When the replica voted for each batch, and its writer's session.
     voted: VecDeque<(Micros, Digest, SessionId)>,
+    /// The batches whose receipts a new map has voided, with their writers' sessions. They are late at once.
+    voided: Vec<(SessionId, Digest)>,
 }
 
 impl Receipts {
     pub(super) fn new(seed: u64) -> Self {
-        Self { batches: table(seed), order: VecDeque::new(), weight: 0, voted: VecDeque::new() }
+        let (order, voted, voided) = Default::default();
+        Self { batches: table(seed), order, weight: 0, voted, voided }
     }
 
     pub(super) fn len(&self) -> usize {
-        self.batches.len() + self.voted.len()
+        self.batches.len() + self.voted.len() + self.voided.len()
     }
 
     pub(super) fn knows(&self, root: &Digest) -> bool {
@@ -119,6 +122,17 @@ impl Receipts {
         batch.named(news)
     }
 
+    /// Drops what all members have said, since accepts under two maps make a quorum of neither. Only their
+    /// writers' votes can then show which of these batches' writes were chosen.
+    pub(super) fn regroup(&mut self, view: &View) {
+        for batch in self.batches.values_mut() {
+            (batch.accepted, batch.is_late) = (vec![Bitmap::EMPTY; view.size()], true);
+        }
+        let is_open = |it: &Tallied| it.chosen.len() < it.writes.len();
+        let open = self.voted.drain(..).filter(|it| self.batches.get(&it.1).is_some_and(is_open));
+        self.voided.extend(open.map(|(_, root, writer)| (writer, root)));
+    }
+
     /// Drops what a member has said, since its incarnation has been superseded.
     pub(super) fn forget(&mut self, member: usize) {
         self.batches.values_mut().for_each(|batch| batch.accepted[member] = Bitmap::EMPTY);
@@ -147,7 +161,7 @@ impl Receipts {
     /// Forgets old batches. Returns those whose receipts are late, each with its writer's session.
     pub(super) fn review(&mut self, now: Micros, view: &View) -> Vec<(SessionId, Digest)> {
         let settings = &view.settings;
-        let mut late = Vec::new();
+        let mut late = std::mem::take(&mut self.voided);
         while let Some((_, root, writer)) =
             self.voted.pop_front_if(|(at, ..)| *at + settings.lateness <= now)
         {
@@ -171,6 +185,10 @@ impl Receipts {
     pub(super) fn next_wake(&self, view: &View) -> Micros {
         let late = self.voted.front().map(|(at, ..)| at + view.settings.lateness);
         let old = self.order.front().map(|(at, _)| at + Self::memory(view));
-        late.into_iter().chain(old).min().unwrap_or(Micros::MAX)
+        late.into_iter()
+            .chain(old)
+            .chain(self.voided.first().map(|_| 0))
+            .min()
+            .unwrap_or(Micros::MAX)
     }
 }

@@ -6,11 +6,14 @@ use super::api::{Group, Host, Phase, Settings};
 use quorate_protocol::crypto::{Cluster, Digest, SecretKey};
 use quorate_protocol::formats::horizon::Scope;
 use quorate_protocol::incarnation::Condition;
-use quorate_protocol::map::{NodeId, slot};
+use quorate_protocol::map::{Epoch, NodeId, slot};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::pass::{Allowances, count_as_lost};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::Micros;
+
+/// A change of servers takes this many maps, which can all come before a write's receipts are late.
+const EARLIER_EPOCHS: usize = 3;
 
 pub(super) struct View {
     pub(super) settings: Settings,
@@ -23,6 +26,8 @@ pub(super) struct View {
     scope: Digest,
     /// The groups that have held any of its slots, by maps that the operator has signed.
     pub(super) former_groups: Vec<Scope>,
+    /// The last few epochs in which it was among the voters, each with its group, latest first.
+    earlier: Vec<(Epoch, Scope)>,
     known: BTreeMap<NodeId, u32>,
     /// Those that the commit in flight makes durable, and those that are.
     in_flight: Option<BTreeMap<NodeId, u32>>,
@@ -67,6 +72,7 @@ impl View {
             scope: group.scope.digest(),
             group,
             former_groups: Vec::new(),
+            earlier: Vec::new(),
             durable: known.clone(),
             known,
             in_flight: None,
@@ -93,8 +99,24 @@ impl View {
                 former.filter(|it| **it != group.scope && !group.other_scopes.contains(it));
             group.other_scopes.extend(Vec::from_iter(unnamed.cloned()));
         }
+        if self.is_among_voters() && group.epoch > self.group.epoch {
+            self.earlier.truncate(EARLIER_EPOCHS - 1);
+            self.earlier.insert(0, (self.group.epoch, self.group.scope.clone()));
+        }
         (self.scope, self.group) = (group.scope.digest(), group);
         self.end_wait();
+    }
+
+    /// Whether it is a member of the group that votes on these slots.
+    pub(super) fn is_among_voters(&self) -> bool {
+        self.me().is_some() && !self.has_switched()
+    }
+
+    /// The group whose votes of that epoch make a certificate, if the epoch is this one or has just ended.
+    pub(super) fn voters_in(&self, epoch: Epoch) -> Option<&Scope> {
+        let earlier = self.earlier.iter().map(|(epoch, scope)| (*epoch, scope));
+        let mut all = earlier.chain([(self.group.epoch, &self.group.scope)]);
+        all.find_map(|(of, scope)| (of == epoch).then_some(scope))
     }
 
     /// An override applies to one wait.

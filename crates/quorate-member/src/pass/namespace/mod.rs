@@ -142,6 +142,16 @@ impl Pass {
         }
     }
 
+    /// Starts over under a new map. A member that goes on voting still awaits its recent batches' votes.
+    pub(super) fn regroup(&mut self, view: &View, was_among_voters: bool) {
+        let mut receipts = std::mem::replace(&mut self.receipts, Receipts::new(view.seed));
+        self.start_over(view);
+        if was_among_voters && view.is_among_voters() && !self.books.is_merging() {
+            receipts.regroup(view);
+            self.receipts = receipts;
+        }
+    }
+
     /// What a comparison has found holds for one group, and only until an override.
     pub(super) fn forget_comparison(&mut self) {
         self.comparison = Comparison::default();

@@ -1,11 +1,13 @@
 //! How a voter's writes become final, and its watermark rises.
 
-use quorate_member::pass::{Cause, Settings};
+use std::sync::Arc;
+
+use quorate_member::pass::{Cause, Group, Settings};
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::batch::{HashedBatch, Held};
-use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
+use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
 use quorate_protocol::formats::pass::Request;
-use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
+use quorate_protocol::formats::votes::{BatchVotes, Bitmap, acceptance};
 use quorate_protocol::map::NodeId;
 use quorate_protocol::offence::Offence;
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -64,7 +66,7 @@ fn forwarded_votes_count_as_receipts_if_they_are_genuine_and_current() {
             .iter()
             .any(|it| matches!(it, Reply::WantVotes(root) if *root == put(10).root()))
     );
-    let subject = quorate_protocol::formats::votes::acceptance(&put(10).root());
+    let subject = acceptance(&put(10).root());
     let mut forward = |epoch, second| {
         let votes = vec![(all, vote_by(&server(1), 1, epoch, &[1; 4], subject)), (all, second)];
         bench
@@ -78,6 +80,51 @@ fn forwarded_votes_count_as_receipts_if_they_are_genuine_and_current() {
     assert_eq!(forward(1, vote_by(&server(1), 2, 1, &[1; 4], subject)), Accepted);
     assert_eq!(forward(1, vote_by(&server(2), 2, 1, &[1, 2, 1, 1], subject)), Accepted);
     assert_eq!(forward(1, vote_by(&server(2), 2, 1, &[1; 4], subject)), Final);
+}
+
+/// It accepts a write in epoch 1, and then node 4 replaces node 3.
+fn accepted_just_before_a_switch() -> Bench {
+    let mut bench = following();
+    bench.send(&put(10));
+    bench.run_for(5 * MILLISECOND);
+    bench.peer(1).give_receipt(&put(10), None);
+    bench.run_for(60 * MILLISECOND);
+    (1..4).for_each(|peer| bench.silence(peer));
+    let mut group = Group { epoch: 2, ..bench.member.group.clone() };
+    group.scope.members[3] = (NodeId(4), server(4).public());
+    bench.to_clients.clear();
+    bench.member.regroup(group);
+    bench.run_for(MILLISECOND);
+    bench
+}
+
+/// Forwards these nodes' votes for that write, and gives its state.
+fn forward(bench: &mut Bench, epoch: u64, nodes: &[u8]) -> State {
+    let root = put(10).root();
+    let vote =
+        |&node: &u8| vote_by(&server(node as _), node as _, epoch, &[1; 4], acceptance(&root));
+    let votes = nodes.iter().map(|node| (Bitmap::all(1), vote(node))).collect();
+    bench.member.passes.hear_votes(&NAMESPACE, &Arc::new(BatchVotes { root, epoch, votes }));
+    bench.run_for(60 * MILLISECOND);
+    bench.top().1
+}
+
+#[test]
+fn a_write_that_was_saved_just_before_a_new_map_becomes_final_by_its_writers_votes() {
+    let mut bench = accepted_just_before_a_switch();
+    let is_wanted = |it: &Reply| matches!(it, Reply::WantVotes(root) if *root == put(10).root());
+    assert!(bench.to_clients.iter().any(is_wanted));
+    assert_eq!(forward(&mut bench, 1, &[0, 1, 3]), Final);
+}
+
+#[test]
+fn votes_and_receipts_of_two_epochs_make_no_quorum() {
+    let mut bench = accepted_just_before_a_switch();
+    // Nodes 0 and 1 gave receipts in the first.
+    assert_eq!(forward(&mut bench, 2, &[2, 4]), Accepted);
+    assert_eq!(forward(&mut bench, 1, &[0, 1]), Accepted);
+    assert_eq!(forward(&mut bench, 1, &[0, 1, 4]), Accepted, "node 4 was no member then");
+    assert_eq!(forward(&mut bench, 2, &[1]), Final);
 }
 
 #[test]
@@ -100,11 +147,8 @@ fn a_missed_batch_is_fetched_once_and_accepted() {
 #[test]
 fn a_batch_of_a_stranger_is_not_accepted() {
     let mut bench = following();
-    let stranger = std::sync::Arc::new(HashedBatch::sign(
-        &cluster(),
-        &server(3),
-        vec![write(key(1), 10, &[], b"v")],
-    ));
+    let stranger =
+        Arc::new(HashedBatch::sign(&cluster(), &server(3), vec![write(key(1), 10, &[], b"v")]));
     bench.raise_ceiling(ballot(11));
     bench.peer(3).batches.push(stranger.clone());
     bench.peer(3).give_receipt(&stranger, None);
