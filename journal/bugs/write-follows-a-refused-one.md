@@ -14,3 +14,18 @@ One cutoff is isolated too. If a plain write of one key was ended by an overwrit
 key that was set during a stall. A cutoff's lag tells an overwrite from a settle. A gateway with a fast clock can make an earlier overwrite look later, and the writes behind then go on.
 
 **Tests.** `no_write_follows_one_that_another_connection_has_ended` and `no_write_follows_one_that_failed_through_no_fault_of_its_own` fail without the fix. Two tests expected an `MSET` to follow an ended one, and now expect that only of unordered pipelines.
+
+## Two more ways
+
+A second reader, a model, found both in the code. No release had them.
+
+**A drain passed for an overwrite.** A caller pipelined `INCR a` and `DECR b`, and half-closed or waited out a stall. Another connection's `GETDEL a` ended the credit, and the debit ran. So did `GETSET` and `RENAME`, even behind a `SETTLE`.
+Those commands use the value, so they show that the credit is missing. A refused update now lets the others go on only if each later cutoff is a plain `SET`'s, which alone lags by exactly a timeout.
+It halts its pipeline behind an `MSET`, a `DEL`, a long pipeline's `SET` or a gateway with another timeout, which costs only refusals.
+
+**The refused part of a long pipeline halted nothing.** A gateway refuses commands while a peer sends without reading, and stops once every reply is sent. A write that it read after that ran, although the input had never been empty. Each such refusal now halts the waves.
+
+`no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended` and `no_write_follows_one_that_was_refused_for_its_pipelines_length` failed without the fixes.
+
+**What is left.** A refused plain `SET` or `ERASE` keeps the old rule, so writes still follow one that a `GETDEL` has ended. The first fix halted there too, but `a_write_that_has_waited_out_a_stall_replaces_no_later_one` requires a pipeline to go on behind a `SET` that an `MSET` has ended.
+The two leave the same cutoff. To tell them apart, a cutoff must say whether its command or transaction read the key, and that changes a stored format.

@@ -146,8 +146,8 @@ impl Batch {
                     continue;
                 } else if !action.method().is_repeatable() && !self.judge.admits(*received, &before)
                 {
-                    // Once its one key is overwritten, nothing shows whether it was applied before.
-                    let is_isolated = before.show_overwrite_since(*received);
+                    let is_isolated =
+                        self.judge.is_overwritten(*received, action.is_blind(), &before);
                     replies.push(Err(Failure { is_isolated, ..Failure::not_applied(SUPERSEDED) }));
                     has_refused |= !is_isolated;
                     continue;

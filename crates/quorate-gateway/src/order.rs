@@ -62,11 +62,24 @@ impl Judge {
 
     /// Leaves the cutoff of a command that is being applied.
     pub(crate) fn raise(&self, received: Received, reach: Reach, cutoffs: &mut Cutoffs) {
-        let write = match self {
+        cutoffs.raise(&self.write(received), reach);
+    }
+
+    /// Whether a later overwrite hides that a write of its key was not applied.
+    pub(crate) fn is_overwritten(
+        &self,
+        received: Received,
+        is_blind: bool,
+        cutoffs: &Cutoffs,
+    ) -> bool {
+        cutoffs.show_overwrite_since(&self.write(received), is_blind)
+    }
+
+    fn write(&self, received: Received) -> Write {
+        match self {
             Self::Own(caller) | Self::Recallable(caller, _) => caller.sender.write(received),
             Self::Guest(guest) => guest.write(received),
-        };
-        cutoffs.raise(&write, reach);
+        }
     }
 
     pub(crate) fn caller(&self) -> Option<&Caller> {

@@ -355,6 +355,7 @@ impl<S: Store> Pipeline<S> {
             && output.len() < ALLOWANCE
         {
             *refusals -= 1;
+            self.waves.iter_mut().for_each(Waves::halt);
             let refusal = Failure::not_applied(TOO_LONG);
             metrics.record(None, &Err(refusal.clone()), Duration::ZERO);
             output.push(refusal.into_reply(), Protocol::Resp2);

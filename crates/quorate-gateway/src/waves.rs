@@ -124,6 +124,11 @@ impl Waves {
         self.waiting.push_back(request);
     }
 
+    /// Refuses every write that has yet to start, until the peer has [caught up](Self::caught_up).
+    pub(crate) fn halt(&mut self) {
+        self.halted_until = u64::MAX;
+    }
+
     /// Notes that the peer has been sent every reply so far, and that all of its input has been read.
     pub(crate) fn caught_up(&mut self) {
         self.halted_until = self.halted_until.min(self.end());
@@ -237,7 +242,7 @@ impl Waves {
         loop {
             if let Task::Shed = self.waiting.front()?.task {
                 self.pop();
-                self.halted_until = u64::MAX;
+                self.halt();
             } else if self.is_stuck() || self.is_halted(0) {
                 let cause = match self.has_time(0, deadlines, Instant::now()) {
                     _ if self.is_stuck() => IN_DOUBT,
@@ -394,7 +399,7 @@ impl Waves {
     /// Notes how the oldest command has ended.
     fn conclude(&mut self, outcome: Outcome, may_write: bool) {
         if may_write && outcome.as_ref().is_err_and(Failure::halts) {
-            self.halted_until = u64::MAX;
+            self.halt();
         }
         match &outcome {
             Err(failure) if failure.outcome_unknown || failure.is_transient() => {

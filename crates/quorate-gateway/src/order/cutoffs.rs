@@ -157,10 +157,14 @@ impl Cutoffs {
         earliest + KEPT / 2 < write.now || self.0.iter().any(ends)
     }
 
-    /// Whether the key has been overwritten since a write was received, and not settled or erased after that.
-    pub(crate) fn show_overwrite_since(&self, received: Received) -> bool {
-        let later = self.0.iter().filter(|it| received.earliest < it.time);
-        later.map(|it| it.lag).min().is_some_and(|lag| lag > 0)
+    /// Whether there are cutoffs from after a write was received, and overwrites have left them all.
+    ///
+    /// Only a plain `SET`'s lags by a timeout. Any other may be from a command that used the value, as `GETDEL` does.
+    /// That can't be told from an `MSET`'s, which counts for a write that `is_blind` itself.
+    pub(super) fn show_overwrite_since(&self, write: &Write, is_blind: bool) -> bool {
+        let is_overwrite = |lag| Micros::from(lag) == write.timeout || is_blind && lag > 0;
+        let mut later = self.0.iter().filter(|it| write.received.earliest < it.time).peekable();
+        later.peek().is_some() && later.all(|it| is_overwrite(it.lag))
     }
 
     /// A gateway whose clock was set back leaves two cutoffs. One keeps the order of its own commands, and

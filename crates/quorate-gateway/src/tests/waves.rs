@@ -195,6 +195,49 @@ async fn no_write_follows_one_that_another_connection_has_ended() {
     }
 }
 
+/// Whether a pipeline's later write runs, once another connection's `enders` have ended its `write` of the key `a`.
+async fn goes_on_behind(write: &str, enders: &str) -> bool {
+    let gateway = Gateway::new();
+    let mut other = gateway.sibling(0).connect();
+    other.ask("INCR a").await;
+    gateway.script([Fate::After(1000)]);
+    let mut closed =
+        gateway.send_and_close(&format!("SETTLE slow|{write}|SETTLE next|DECR b")).await;
+    sleep(Duration::from_millis(500)).await;
+    for command in enders.split('|') {
+        assert!(!other.ask(command).await.starts_with('-'));
+        sleep(MOMENT).await;
+    }
+    let replies = closed.first_lines(4).await;
+    assert!(replies[1].starts_with("-NOTAPPLIED another connection"), "{replies:?}");
+    other.codes("EXISTS b").await == ":1"
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended() {
+    for drain in ["GETDEL a", "GETSET a 0", "RENAME a drained", "SETTLE a|GETDEL a"] {
+        assert!(!goes_on_behind("INCR a", drain).await, "{drain}");
+    }
+    assert!(goes_on_behind("INCR a", "SET a 0").await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write has followed")]
+async fn known_issue_a_write_follows_a_set_that_a_drain_of_its_key_has_ended() {
+    assert!(!goes_on_behind("SET a 2", "GETDEL a").await, "a write has followed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_follows_one_that_was_refused_for_its_pipelines_length() {
+    let mut peer = Gateway::new().connect();
+    let echoes = request(&["ECHO", &"x".repeat(10_000)]).repeat(10_000);
+    peer.send([&echoes[..], b"SET a 1\nDEL lo"].concat()).await;
+    let replies = peer.first_lines(10_001).await;
+    assert!(replies[10_000].starts_with("-NOTAPPLIED the pipeline is too long"));
+    assert_eq!(peer.codes("ck").await, "-NOTAPPLIED");
+    assert_eq!(peer.codes("DEL lock").await, ":0");
+}
+
 #[tokio::test(start_paused = true)]
 async fn writes_are_refused_until_the_input_is_empty_and_reads_go_on() {
     let gateway = Gateway::new();

@@ -121,3 +121,37 @@ fn a_flush_fences_the_keys_whose_deletes_may_yet_take_effect() {
         fenced > 0
     });
 }
+
+#[test]
+fn no_write_follows_a_flush_that_failed_and_no_delete_follows_the_next_command() {
+    let mut cluster = Fixture::start(1, |args| args.dev.gateways = Some(1));
+    let (client, address) = (cluster.client(), cluster.manifest().gateways[0].address);
+    let names = Vec::from_iter((0..KEYS).map(|it| it.to_string()));
+    let pipeline = pipe().cmd("FLUSHDB").set("after", 1).get_packed_pipeline();
+    // The pause may come when the flush has ended.
+    cluster.eventually("a flush ends as unknown", |cluster| {
+        let puts = Vec::from_iter(names.iter().map(|name| client.put(name, "1")));
+        puts.into_iter().for_each(|put| _ = put.wait());
+        let (mut connection, nodes) = (connect(address).unwrap(), cluster.honest_nodes());
+        connection.send_packed_command(&pipeline).unwrap();
+        _ = names.iter().find(|name| client.get(name).wait() == Ok(None));
+        nodes.iter().for_each(|node| cluster.set_paused(&node.name, true).unwrap());
+        let flushed = format!("{:?}", connection.recv_response());
+        nodes.iter().for_each(|node| cluster.set_paused(&node.name, false).unwrap());
+        let set = format!("{:?}", connection.recv_response());
+        if !flushed.contains("UNKNOWN") {
+            return false;
+        }
+        assert!(set.contains("NOTAPPLIED"), "{set}");
+        let mut left = 0;
+        cluster.eventually("the connection goes on", |_| {
+            cmd("EXISTS").arg(&names).query(&mut connection).map(|count| left = count).is_ok()
+        });
+        cluster.eventually("the keys are settled", |_| {
+            let settles = Vec::from_iter(names.iter().map(|name| client.settle(name)));
+            let found = Result::<Vec<_>, _>::from_iter(settles.into_iter().map(|it| it.wait()));
+            found.map(|found| assert_eq!(found.iter().flatten().count(), left)).is_ok()
+        });
+        true
+    });
+}
