@@ -8,7 +8,7 @@ Two whole passes of 1,046 tests failed nothing. Most finds came from hundreds of
 | `a_cluster_outlives_its_processes` | [A new replica turned `behind` again](bugs/new-cluster-is-degraded.md) | In the replica | 6 of 1,000 starts, and 7 of 1,000 with the first fix | 0 of 1,000 |
 | `scattered_deletes_go_on_with_no_room_to_move_a_whole_segment` | [Segments that were sealed on a full disk could not be moved in pieces](bugs/full-disk-leaves-no-summary-for-pieces.md) | In the store | 53 of 500 | 1 of 800 |
 | `abandoned::*` | The minimum ballot voided the writers' promises if the set-up took over 10 s. The tuning that was meant to prevent that had lost its effect | A long turn on a spare key holds the minimum back, for up to 80 s | Twice in one CI run, and when the set-up was slowed on purpose | All three passed with a set-up of 38 s |
-| `the_segments_of_a_copy_that_grew_apart_are_never_taken_for_its_own` | Since id lists, a summary's length depends on whether it lists replaced records, and so on when it is written | It writes no key twice | 130 of the first 238 | 0 of 100 |
+| `the_segments_of_a_copy_that_grew_apart_are_never_taken_for_its_own` | Since id lists, a summary's length depends on whether it lists replaced records, and so on when it is written | It compares lengths only in a load that writes no key twice | 130 of the first 238 | 0 of 100 |
 | `busy_sessions_take_turns_within_the_budget` | A session that is over 100 ms old and has asked little gets the crowd's budget too | The sessions ask for much first | 33 of 200 | 0 of 200 |
 | `a_delete_neither_revives_an_old_value_nor_kills_a_new_one`, `recovery::feeds::*` | They called a replica that did not listen yet | The fixture's `revive` waits for that | Once each | Passed once |
 | `a_script_of_unknown_outcome_is_called_so_and_never_run_again` | An ordered connection has one wave in flight, so a stall seldom meets a commit. A minute held only about ten tries | Up to 60 tries, each shorter | 2 of 9 | 0 of 24 |

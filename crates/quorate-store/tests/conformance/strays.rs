@@ -215,19 +215,21 @@ fn a_store_that_lost_every_segment_counts_as_damaged() {
 /// A copy of a store has its identity, and goes on writing to a segment of the same name.
 #[test]
 fn the_segments_of_a_copy_that_grew_apart_are_never_taken_for_its_own() {
-    // No key is written twice, since whether a summary lists replaced records depends on when it is written.
-    let (mut model, commits) = (Model::default(), (5, 250));
-    let origin = extend_by(&Image::default(), &mut model, 1, 0..10, commits);
-    let fork = extend_by(&origin, &mut model.clone(), 2, 10..80, commits);
-    let own = extend_by(&origin, &mut model, 1, 10..80, commits);
-    assert!(own.data_files().count() > 3);
-    for ((name, bytes), stray) in own.data_files().zip(fork.data_files()) {
-        assert_eq!(bytes.len(), stray.1.len());
-        if name == stray.0 {
-            check_damaged(&with(&own, stray));
-        } else {
-            check_refused(&with(&own, stray), stray.0);
-            check_refused(&with(&without(&own, name), stray), stray.0);
+    for (commits, replaces) in [((5, 250), false), ((6, 200), true)] {
+        let mut model = Model::default();
+        let origin = extend_by(&Image::default(), &mut model, 1, 0..10, commits);
+        let fork = extend_by(&origin, &mut model.clone(), 2, 10..80, commits);
+        let own = extend_by(&origin, &mut model, 1, 10..80, commits);
+        assert!(own.data_files().count() > 3);
+        for ((name, bytes), stray) in own.data_files().zip(fork.data_files()) {
+            // Whether a summary lists replaced records depends on when it is written.
+            assert!(replaces || bytes.len() == stray.1.len());
+            if name == stray.0 {
+                check_damaged(&with(&own, stray));
+            } else {
+                check_refused(&with(&own, stray), stray.0);
+                check_refused(&with(&without(&own, name), stray), stray.0);
+            }
         }
     }
 }

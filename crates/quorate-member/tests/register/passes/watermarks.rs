@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorate_member::pass::{Cause, Group, Settings};
-use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::{HashedBatch, Held};
 use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
 use quorate_protocol::formats::pass::Request;
@@ -84,6 +84,11 @@ fn forwarded_votes_count_as_receipts_if_they_are_genuine_and_current() {
 
 /// It accepts a write in epoch 1, and then node 4 replaces node 3.
 fn accepted_just_before_a_switch() -> Bench {
+    switched_after(|_| ())
+}
+
+/// The same, with something more just before the new map.
+fn switched_after(last: impl FnOnce(&mut Bench)) -> Bench {
     let mut bench = following();
     bench.send(&put(10));
     bench.run_for(5 * MILLISECOND);
@@ -93,20 +98,62 @@ fn accepted_just_before_a_switch() -> Bench {
     let mut group = Group { epoch: 2, ..bench.member.group.clone() };
     group.scope.members[3] = (NodeId(4), server(4).public());
     bench.to_clients.clear();
+    last(&mut bench);
     bench.member.regroup(group);
     bench.run_for(MILLISECOND);
     bench
 }
 
-/// Forwards these nodes' votes for that write, and gives its state.
-fn forward(bench: &mut Bench, epoch: u64, nodes: &[u8]) -> State {
+/// These nodes' votes for that write.
+fn votes_of(epoch: u64, nodes: &[u8]) -> BatchVotes {
     let root = put(10).root();
     let vote =
         |&node: &u8| vote_by(&server(node as _), node as _, epoch, &[1; 4], acceptance(&root));
     let votes = nodes.iter().map(|node| (Bitmap::all(1), vote(node))).collect();
-    bench.member.passes.hear_votes(&NAMESPACE, &Arc::new(BatchVotes { root, epoch, votes }));
+    BatchVotes { root, epoch, votes }
+}
+
+/// Forwards votes for that write, and gives its state.
+fn forward_votes(bench: &mut Bench, votes: BatchVotes) -> State {
+    bench.member.passes.hear_votes(&NAMESPACE, &Arc::new(votes));
     bench.run_for(60 * MILLISECOND);
     bench.top().1
+}
+
+fn forward(bench: &mut Bench, epoch: u64, nodes: &[u8]) -> State {
+    forward_votes(bench, votes_of(epoch, nodes))
+}
+
+#[test]
+fn votes_that_a_writer_left_behind_count_after_a_new_map() {
+    let votes = Arc::new(votes_of(1, &[0, 1, 3]));
+    let mut bench = switched_after(|bench| bench.member.passes.keep_votes(&NAMESPACE, &votes));
+    bench.run_for(60 * MILLISECOND);
+    assert_eq!(bench.top().1, Final);
+}
+
+#[test]
+fn a_writer_forges_no_certificate_of_an_earlier_epoch() {
+    let (mut bench, subject) = (accepted_just_before_a_switch(), acceptance(&put(10).root()));
+    // A repeated vote, the heir's in its forerunner's name, one of the next epoch, and one that supersedes another.
+    for third in [
+        vote_by(&server(1), 1, 1, &[1; 4], subject),
+        vote_by(&server(4), 3, 1, &[1; 4], subject),
+        vote_by(&server(2), 2, 2, &[1; 4], subject),
+        vote_by(&server(2), 2, 1, &[1, 2, 1, 1], subject),
+    ] {
+        let mut votes = votes_of(1, &[0, 1]);
+        votes.votes.push((Bitmap::all(1), third));
+        assert_eq!(forward_votes(&mut bench, votes), Accepted);
+    }
+    assert_eq!(forward(&mut bench, 1, &[0, 1, 2]), Final);
+}
+
+#[test]
+fn a_certificate_from_before_a_new_map_does_not_outlast_a_restore() {
+    let mut bench = accepted_just_before_a_switch();
+    bench.member.passes.restore(&NAMESPACE, Era(2), Ballot::ZERO);
+    assert_ne!(forward(&mut bench, 1, &[0, 1, 3]), Final);
 }
 
 #[test]
