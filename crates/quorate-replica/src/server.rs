@@ -142,7 +142,6 @@ impl Server<'_> {
         let origin =
             origin::establish(data_dir).with_context(|| format!("can't read {data_dir:?}"))?;
         let disk = Disk { marker: marker.marker(), damaged: *met_damage || store.damaged, origin };
-        info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
         if origin != Origin::Own {
             warn!(
                 ?origin,
@@ -161,6 +160,7 @@ impl Server<'_> {
             Err(StartError::Damaged(damage)) => return Ok(Exit::Damaged(damage)),
             Err(error) => bail!("can't start on the store in {:?}: {error}", config.data_dir),
         };
+        info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
         if replica.map().node_with_key(&key.public()).is_none() {
             warn!(
                 "the map does not name this server's key; it waits for one that does \
