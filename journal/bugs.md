@@ -41,7 +41,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Clock behind a copy | After a restore, a server whose clock is behind the time of one copy can hold its watermark back until that time, if f others are faulty. A revocation or rotation then waits | [known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back](../crates/quorate-lab/src/sim/directed/restores.rs) | [one-copys-horizon-hides-absent-keys](bugs/one-copys-horizon-hides-absent-keys.md) |
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Refused pipelines | In a full namespace, refused writes of one key that get ever smaller take two rounds each, and their connection's later replies wait | [known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
-| Spent reserve | A server whose full disk has also used up its reserve may not vote after a reboot | About one run in a hundred of [reads_go_on_with_most_disks_full_and_after_a_reboot](../crates/quorate/tests/commands/space.rs), on overloaded cores | Nothing: [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md) |
+| Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot, and `status` blames its peers | [known_issue_a_full_member_that_lacks_more_than_its_reserve_holds_does_not_merge](../crates/quorate-member/tests/hostile/space/peers.rs) | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-engine/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
 | Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as one that is 16 keys behind it. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |

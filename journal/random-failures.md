@@ -18,7 +18,8 @@ Two whole passes of 1,046 tests failed nothing. Most finds came from hundreds of
 
 `an_update_that_keeps_the_value_ends_an_unknown_put_of_its_process` was a suspect, and passed 300 times.
 
+`reads_go_on_with_most_disks_full_and_after_a_reboot` failed in 2 of 257 runs. [The replica was at fault](bugs/spent-reserve-stalls-a-reboot.md).
+
 ## Still open
 
-- `reads_go_on_with_most_disks_full_and_after_a_reboot` failed in 2 of 257 runs. [The replica is at fault](bugs/spent-reserve-stalls-a-reboot.md).
 - `a_command_has_the_same_reply_at_its_keys_home` failed once, at a load of 250. It needs a key to stay hot for fifteen pipelines, and probably could not keep up. That was not traced.

@@ -1,18 +1,38 @@
 # Replicas whose reserve was spent did not vote after a reboot
 
-**Open.** `reads_go_on_with_most_disks_full_and_after_a_reboot` failed in 2 of 257 runs on overloaded cores. Two of four replicas have 32 MiB disks, which bursts of puts fill. Another program then keeps taking all free space.
-After the first reboot, both stayed `Unproven` for the minute that the test waits, so the group had no quorum.
+`reads_go_on_with_most_disks_full_and_after_a_reboot` failed in 2 of 257 runs on overloaded cores. Two of four replicas have 32 MiB disks, which bursts of 20 puts fill. Another program then takes all free space.
+After the reboot both stayed `Unproven`, so the group had no quorum. Their merges had taken the reserve down to its last sixteenth, and still lacked records.
 
-## What one run's files show
+## Cause
 
-- Before the reboot, node-0 logged `can't reclaim space`, with no space left on the device.
-- Each reserve ended at 5.5 MB, of 21 MB at first. That is about what compaction needs and a margin of 256 KiB, so the part for essential commits was gone. The other program had only 0.5 and 1.9 MB, and the log had the rest.
-- Node-0 logged a full disk as soon as it had opened its store. Its watermark's cause went back and forth between the full disk and its three peers.
-- The two other replicas merged and voted within a second.
-- Its status said that it needed three more voting peers, and advised `declare` and `vouch`. It did not name the disk.
+Such a disk holds about 224 of these records, and its reserve 37 more. So the burst that ends at 240 fits, and another does not, once the other program has anything. The failed run's logs had 257 and 244 records.
 
-## Not known
+A nearly full disk stages only a quarter of its reserve at once, and refused the rest of a burst as `Overloaded`. A writer that has its quorum sends nothing again, and repair is slow to begin. So the member fell behind,
+and the space that it needed for the missing records looked free. It gave no warning, and a writer needs f+1 warnings to stop. So one more burst was signed.
 
-The merge probably has records to fetch, and is refused because under an eighth of the reserve is left. Nobody has shown that.
-Identity writes of a sole tenant may take three quarters of the reserve. So this may be [a spent overdraft](spent-overdraft-stops-reads-and-merges.md) with no hostile writer: the two members with room accepted more of the bursts than the others could repeat.
-Adding space should end the stall, but that was not tried. No test shows the bug on purpose.
+The kept run does not show that burst, so this is inferred from its files' sizes and from the counts below.
+
+## Fix
+
+A batch that is past the pace waits, in the queue of those that wait for compaction. It is refused only after 2 s. The bound on what is staged at once is the same, and the waiting batches count against the write budget.
+
+| On overloaded cores | Runs | Puts saved of the burst from 220 to 240 | Runs with a further burst |
+|---|---|---|---|
+| Before | 96 | 7 to 20. Over 13 in 23 runs | 1 |
+| After | 160 | 6 to 13 | 0 |
+
+| Other option | Why not |
+|---|---|
+| Warn writers while some megabytes are still free | It only moves the threshold, since nothing bounded how far a member fell behind |
+| Count refused writes as taken space | It needs a record of each, until repair has fetched it |
+| Let a merge take compaction's part of the reserve | Deletes could then free nothing |
+
+## What is left
+
+A full member can still lack more than its reserve holds. It may have been down or very slow, the others may have gone on while at most f were full, or one burst may be larger than the reserve.
+Its merge then waits for space, [as it must](spent-overdraft-stops-reads-and-merges.md#merges-beside-a-hostile-writer). Its status says that it needs more voting peers, and its advice does not name the disk.
+
+## Tests
+
+In [peers.rs](../../crates/quorate-member/tests/hostile/space/peers.rs), `a_tight_disk_takes_a_burst_piece_by_piece_and_so_merges_once_it_is_full` stalled without the fix.
+`known_issue_a_full_member_that_lacks_more_than_its_reserve_holds_does_not_merge` shows what is left.

@@ -71,11 +71,12 @@ impl<S: Storage> Replica<S> {
 
     /// Other programs, and other replicas, may take the free space before a commit does. So as the disk
     /// fills, it stages no more at once than the reserve could take. A source may fill one in `part` of that.
-    fn check_pace(&self, bytes: u64, part: u64) -> Result<(), Refusal> {
+    fn keeps_pace(&self, bytes: u64, part: u64) -> bool {
         let Room { free, reserve_size, .. } = Room::of(self.store.space());
         let staged = self.staged();
         let is_safe = staged + bytes <= (reserve_size / 4).max(free / RIVALS) / part;
-        if is_safe || staged <= reserve_size / 64 { Ok(()) } else { Err(Refusal::Overloaded) }
+        // While a commit is stuck, everything is refused for lack of room instead.
+        is_safe || staged <= reserve_size / 64 || self.staging.is_disk_full()
     }
 
     fn awaits_compaction(&self, namespace: &Namespace, bytes: u64, part: u64) -> bool {
@@ -83,8 +84,14 @@ impl<S: Storage> Replica<S> {
         is_shared && self.room().awaits_compaction(self.used(namespace), bytes, part)
     }
 
+    /// A batch waits for room that is on its way. Were it refused, its writer would make do with the other members.
+    /// This one would fall behind, and offer writers the room that it needs to catch up.
+    pub(super) fn must_wait(&self, batch: &HashedBatch) -> bool {
+        !self.keeps_pace(size_of_batch(batch), 1) || self.outruns_compaction(batch)
+    }
+
     /// Deletes need not wait, since they make room. Nor need identity writes, since reads wait for them.
-    pub(super) fn outruns_compaction(&self, batch: &HashedBatch) -> bool {
+    fn outruns_compaction(&self, batch: &HashedBatch) -> bool {
         let can_wait =
             |it: &HashedWrite| it.header().inherited_origin.is_none() && !self.change(it).frees();
         self.awaits_compaction(&batch.writer().namespace, size_of_batch(batch), 1)
@@ -111,13 +118,11 @@ impl<S: Storage> Replica<S> {
         batch: &HashedBatch,
         essential: Bitmap,
         verdicts: &mut [Result<T, Refusal>],
-    ) -> Result<(), Refusal> {
+    ) {
         let namespace = batch.writer().namespace;
         let mut occupancy = self.occupancy(namespace);
-        let bytes = size_of_batch(batch);
-        self.check_pace(bytes, 1)?;
-        if occupancy.shortage(bytes).is_none() {
-            return Ok(());
+        if occupancy.shortage(size_of_batch(batch)).is_none() {
+            return;
         }
         let (used, least) = (self.used(&namespace), self.tuning.limits.quota_overdraft_bytes);
         let overdrafts = &mut self.serving.admissions.borrow_mut().overdrafts;
@@ -135,14 +140,13 @@ impl<S: Storage> Replica<S> {
                 Err(why) => *verdict = Err(why),
             }
         }
-        Ok(())
     }
 
     /// Finds room on the disk for a write that a pass is about to stage.
     pub(crate) fn admit_from_peer(&self, write: &HashedWrite, source: Source) -> bool {
         let (namespace, bytes) = (write.key().namespace, size(write.ciphertext().len()));
         // The pass tries again later. The other half is for clients.
-        if !self.staging.is_disk_full() && self.check_pace(bytes, 2).is_err() {
+        if !self.keeps_pace(bytes, 2) {
             return false;
         }
         if source == Source::Repair

@@ -18,7 +18,7 @@ use quorate_protocol::storage::{Storage, size};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, RequestId, Voted};
 
-/// How often batches that wait for compaction look for room, and for how long before they are refused.
+/// How often batches that wait for a commit or for compaction look for room, and for how long before they are refused.
 const RECHECK: Micros = 10 * MILLISECOND;
 const MAX_DEFERRAL: Micros = 2 * SECOND;
 
@@ -36,7 +36,7 @@ pub(crate) struct Writes {
     /// Their signatures are checked together, just before the next commit. Each has its [`Batch::essential`].
     unchecked: Vec<(Charge, HashedBatch, Bitmap)>,
     unchecked_bytes: usize,
-    /// Those that wait for compaction, oldest first.
+    /// Those that wait for a commit or for compaction, oldest first.
     deferred: Vec<Checked>,
     deferred_bytes: usize,
     recheck_at: Micros,
@@ -135,7 +135,7 @@ impl<S: Storage> Replica<S> {
 
     fn stage_or_defer(&mut self, checked: Checked) {
         let (now, charge) = (self.now.steady, checked.charge);
-        if !self.outruns_compaction(&checked.batch) {
+        if !self.must_wait(&checked.batch) {
             self.staging.hurry();
             let outcome = self.stage_batch(charge, checked.batch, checked.essential);
             self.conclude_batch(charge, outcome);
@@ -169,7 +169,7 @@ impl<S: Storage> Replica<S> {
             return Err(Refusal::DiskFull.into());
         }
         let mut voters = self.sets.voters(&namespace, writes.iter().map(|write| write.key().id));
-        self.admit_batch(&batch, essential, &mut voters)?;
+        self.admit_batch(&batch, essential, &mut voters);
         // The writer's next prepare may have its quorum before this member answers.
         if voters.iter().any(|it| it.is_err_and(Refusal::is_for_lack_of_room)) {
             self.tell_shortage(session, namespace);

@@ -18,3 +18,53 @@ fn a_rebuild_stages_no_more_at_once_than_the_reserve_could_take() {
     assert!(group.is_voting(0) && (0..200).all(|key| record(&group, &writer, 0, key).is_some()));
     assert!(group.largest_commit as u64 <= RESERVE / 4, "{} bytes at once", group.largest_commit);
 }
+
+/// Another program takes the free space of member 0, and the whole group reboots.
+fn reboot_on_a_full_disk(group: &mut Group) {
+    group.disks[0].set_space(FULL);
+    (0..4).for_each(|member| group.reboot(member));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(30 * SECOND);
+    assert!((0..4).all(|member| group.is_voting(member)), "a merge waits for room");
+}
+
+/// Sends each member more than a reserve holds, all at once, and repeats nothing.
+fn send_burst(group: &mut Group, writer: &Writer) {
+    group.set_script(|_, _, _| NEVER);
+    for member in 0..4 {
+        let caller = writer.call(group, member);
+        (1..150).for_each(|key| group.send(caller, writer.write(item(key, 1, VALUE))));
+    }
+    group.run(SECOND);
+    assert!((1..4).all(|member| group.disks[member].usage(&writer.namespace).keys == 150));
+}
+
+/// A writer that has its quorum sends nothing again. So a member that refused a part of each burst would
+/// fall behind, and offer writers the room that it needs for the writes that it lacks.
+#[test]
+fn a_tight_disk_takes_a_burst_piece_by_piece_and_so_merges_once_it_is_full() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..1);
+    group.run(2 * SECOND);
+    // This disk charges every write to what is left of its reserve.
+    let tight =
+        Space { is_full: false, free_bytes: 2 * RESERVE, reserve_left: 3 * RESERVE, ..FULL };
+    group.disks[0].set_space(tight);
+    group.commit_time = 20 * MILLISECOND;
+    send_burst(&mut group, &writer);
+    reboot_on_a_full_disk(&mut group);
+    assert!((0..150).all(|key| record(&group, &writer, 0, key).is_some()));
+}
+
+#[test]
+#[should_panic(expected = "a merge waits for room")]
+fn known_issue_a_full_member_that_lacks_more_than_its_reserve_holds_does_not_merge() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..1);
+    group.run(2 * SECOND);
+    group.disks[0].set_space(FULL);
+    send_burst(&mut group, &writer);
+    reboot_on_a_full_disk(&mut group);
+}
