@@ -8,7 +8,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Salvage | A salvage can bring back a dropped key, even if one to f honest members have a disk from after its delete. With none, [no design helps](what-no-design-prevents.md). The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-member/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
-| Drained keys | In an ordered pipeline, writes follow a given-up or stalled `SET` or `ERASE` that was ended by a command which used the key's value | [known_issue_a_write_follows_a_set_that_a_drain_of_its_key_has_ended](../crates/quorate-gateway/src/tests/waves.rs) | [write-follows-a-refused-one](bugs/write-follows-a-refused-one.md#two-more-ways) |
 
 ## Stalls and limits that don't hold
 

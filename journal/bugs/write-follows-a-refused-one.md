@@ -27,5 +27,19 @@ It halts its pipeline behind an `MSET`, a `DEL`, a long pipeline's `SET` or a ga
 
 `no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended` and `no_write_follows_one_that_was_refused_for_its_pipelines_length` failed without the fixes.
 
-**What is left.** A refused plain `SET` or `ERASE` keeps the old rule, so writes still follow one that a `GETDEL` has ended. The first fix halted there too, but `a_write_that_has_waited_out_a_stall_replaces_no_later_one` requires a pipeline to go on behind a `SET` that an `MSET` has ended.
-The two leave the same cutoff. To tell them apart, a cutoff must say whether its command or transaction read the key, and that changes a stored format.
+## The record says whether its value was used
+
+That fix still let writes follow a plain `SET` or `ERASE` that a `GETDEL` had ended. A pipeline must go on behind a `SET` that an `MSET` has ended, and the two left the same cutoff.
+
+Now the annotation ends with one more time: that of the last cutoff whose command was anything but a plain overwrite. Such a command depended on the value, watched the key, was a script, or was a `SETTLE` or an `ERASE`.
+The writes behind a refused one go on only if that time is from before it. The rule is the same for every refused write of one key, and no longer reads a meaning into the lag.
+
+| Option | Verdict |
+|---|---|
+| A bit in each gateway's cutoff | A later `SET` through the same gateway hides a `SETTLE`, whose caller has acted on the refusal. And the 20 bytes have no spare bit |
+| A time in each cutoff | Six would no longer fit, and old annotations of 120 bytes would be ambiguous |
+| One time after the cutoffs | Chosen. Six cutoffs leave 7 of the 127 bytes. Earlier releases skip them, and a key that is only ever `SET` has none |
+
+An overwrite whose time lies in the future no longer counts, since it is from a fast clock and may be from before the write. One from a clock that is ahead by less than the write has waited still does.
+
+`no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended` now has 36 pairs of a write and what ends it. It and `no_write_follows_one_that_an_earlier_overwrite_with_a_fast_clock_has_ended` failed before.

@@ -146,8 +146,7 @@ impl Batch {
                     continue;
                 } else if !action.method().is_repeatable() && !self.judge.admits(*received, &before)
                 {
-                    let is_isolated =
-                        self.judge.is_overwritten(*received, action.is_blind(), &before);
+                    let is_isolated = self.judge.is_overwritten(*received, &before);
                     replies.push(Err(Failure { is_isolated, ..Failure::not_applied(SUPERSEDED) }));
                     has_refused |= !is_isolated;
                     continue;
@@ -189,8 +188,9 @@ impl Batch {
                 if std::mem::take(&mut cell.is_written) || *action == Action::Settle {
                     is_written = true;
                     let was_deleted = std::mem::take(&mut cell.was_deleted);
-                    let reach = reach.or(was_deleted.then_some(Reach::GivenUp));
-                    reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
+                    if let Some(reach) = reach.or(was_deleted.then_some(Reach::GivenUp)) {
+                        self.judge.raise(*received, (reach, action.is_blind()), &mut cutoffs);
+                    }
                 }
                 if is_written && self.writes_once {
                     *sole_write = Some((replies.len() - 1, Extent::of(cell)));

@@ -247,7 +247,7 @@ fn delete(
         let mut cutoffs = Cutoffs::decode(annotation);
         let is_admitted = judge.admits(received, &cutoffs);
         if is_admitted {
-            judge.raise(received, Reach::GivenUp, &mut cutoffs);
+            judge.raise(received, (Reach::GivenUp, true), &mut cutoffs);
             (*cell, *annotation) = (Cell::new(None, None), cutoffs.encode());
         }
         verdict.store(!is_admitted, Ordering::Release);

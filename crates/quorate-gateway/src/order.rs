@@ -60,19 +60,19 @@ impl Judge {
         }
     }
 
-    /// Leaves the cutoff of a command that is being applied.
-    pub(crate) fn raise(&self, received: Received, reach: Reach, cutoffs: &mut Cutoffs) {
-        cutoffs.raise(&self.write(received), reach);
+    /// Leaves the cutoff of a command that is being applied. One that `is_blind` does not depend on what the key held.
+    pub(crate) fn raise(
+        &self,
+        received: Received,
+        (reach, is_blind): (Reach, bool),
+        cutoffs: &mut Cutoffs,
+    ) {
+        cutoffs.raise(&self.write(received), reach, is_blind);
     }
 
     /// Whether a later overwrite hides that a write of its key was not applied.
-    pub(crate) fn is_overwritten(
-        &self,
-        received: Received,
-        is_blind: bool,
-        cutoffs: &Cutoffs,
-    ) -> bool {
-        cutoffs.show_overwrite_since(&self.write(received), is_blind)
+    pub(crate) fn is_overwritten(&self, received: Received, cutoffs: &Cutoffs) -> bool {
+        cutoffs.show_overwrite_since(&self.write(received))
     }
 
     fn write(&self, received: Received) -> Write {

@@ -405,11 +405,13 @@ impl Transaction {
                 reach.into_iter().for_each(|reach| self.raise(&mut annotations[place], reach));
                 written[place] |= is_written;
             }
+            let is_blind = self.blind_keys();
             for (place, cell) in
                 cells.iter().enumerate().filter(|(_, it)| it.is_written || it.was_deleted)
             {
-                let reach = self.reach(place, cell.was_deleted);
-                reach.into_iter().for_each(|reach| self.raise(&mut annotations[place], reach));
+                if let Some(reach) = self.reach(place, cell.was_deleted) {
+                    self.leave_cutoff(&mut annotations[place], (reach, is_blind[place]));
+                }
             }
             values = cells.drain(..).map(Cell::into_value).collect();
         }
@@ -472,12 +474,29 @@ impl Transaction {
         annotations.all(|annotation| judge.admits(*received, &Cutoffs::decode(annotation)))
     }
 
-    /// Ends the earlier writes of the key that has this annotation.
+    /// Ends the earlier writes of the key that has this annotation, and that it may have read.
     pub(crate) fn raise(&self, annotation: &mut Vec<u8>, reach: Reach) {
+        self.leave_cutoff(annotation, (reach, false));
+    }
+
+    fn leave_cutoff(&self, annotation: &mut Vec<u8>, cutoff: (Reach, bool)) {
         let (judge, received) = self.order.as_ref().expect("it has started");
         let mut cutoffs = Cutoffs::decode(annotation);
-        judge.raise(*received, reach, &mut cutoffs);
+        judge.raise(*received, cutoff, &mut cutoffs);
         *annotation = cutoffs.encode();
+    }
+
+    /// For each key, whether neither a watch nor a command depends on what it held. It must have no script.
+    fn blind_keys(&self) -> Vec<bool> {
+        let mut is_blind = Vec::from_iter(self.keys.iter().map(|key| key.watched.is_none()));
+        for command in &self.commands {
+            if let Command::Data(places, effect) = command
+                && !effect.is_blind()
+            {
+                places.iter().for_each(|&place| is_blind[place] = false);
+            }
+        }
+        is_blind
     }
 
     fn place(&mut self, name: &Bytes, may_write: bool) -> usize {

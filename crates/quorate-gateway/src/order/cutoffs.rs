@@ -13,7 +13,9 @@ const KEPT: Micros = 24 * 3600 * SECOND;
 /// The cutoffs of other gateways are merged once they are this old, or too many.
 const MERGED_AFTER: Micros = 10 * SECOND;
 const CUTOFF_BYTES: usize = 20;
-const MOST: usize = MAX_ANNOTATION / CUTOFF_BYTES;
+/// A time that follows the cutoffs. Earlier releases store none, and skip it.
+const TIME_BYTES: usize = 7;
+const MOST: usize = (MAX_ANNOTATION - TIME_BYTES) / CUTOFF_BYTES;
 
 /// Which of its key's earlier writes a command ends. Each ends all that those before it end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -133,17 +135,28 @@ impl Cutoff {
 
 /// What a key's annotation holds.
 #[derive(Clone, Default)]
-pub(crate) struct Cutoffs(SmallVec<[Cutoff; MOST + 2]>);
+pub(crate) struct Cutoffs {
+    each: SmallVec<[Cutoff; MOST + 2]>,
+    /// The time of the latest that was left by anything but a plain overwrite, or 0. Its command has seen the
+    /// key without the writes that it ended, as `GETDEL` does, or has ended them on purpose, as `SETTLE` does.
+    last_used: Micros,
+}
 
 impl Cutoffs {
     pub(crate) fn decode(annotation: &[u8]) -> Self {
-        let each = annotation.chunks_exact(CUTOFF_BYTES);
-        Self(each.flat_map(borsh::from_slice).collect())
+        let (each, rest) = annotation.as_chunks::<CUTOFF_BYTES>();
+        let last_used = rest.iter().take(TIME_BYTES).rfold(0, |it, byte| it << 8 | *byte as Micros);
+        Self { each: each.iter().flat_map(|it| borsh::from_slice(it)).collect(), last_used }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let mut annotation = Vec::with_capacity(self.0.len() * CUTOFF_BYTES);
-        self.0.iter().for_each(|it| it.serialize(&mut annotation).expect("memory takes any write"));
+        let mut annotation = Vec::with_capacity(self.each.len() * CUTOFF_BYTES + TIME_BYTES);
+        for cutoff in &self.each {
+            cutoff.serialize(&mut annotation).expect("memory takes any write");
+        }
+        if self.last_used > 0 {
+            annotation.extend(&self.last_used.to_le_bytes()[..TIME_BYTES]);
+        }
         annotation
     }
 
@@ -154,47 +167,55 @@ impl Cutoffs {
             let lead = if is_own { 0 } else { write.lead };
             earliest.saturating_sub(lead) < it.time_for(write.is_given_up) && it.binds(write)
         };
-        earliest + KEPT / 2 < write.now || self.0.iter().any(ends)
+        earliest + KEPT / 2 < write.now || self.each.iter().any(ends)
     }
 
-    /// Whether there are cutoffs from after a write was received, and overwrites have left them all.
-    ///
-    /// Only a plain `SET`'s lags by a timeout. Any other may be from a command that used the value, as `GETDEL` does.
-    /// That can't be told from an `MSET`'s, which counts for a write that `is_blind` itself.
-    pub(super) fn show_overwrite_since(&self, write: &Write, is_blind: bool) -> bool {
-        let is_overwrite = |lag| Micros::from(lag) == write.timeout || is_blind && lag > 0;
-        let mut later = self.0.iter().filter(|it| write.received.earliest < it.time).peekable();
-        later.peek().is_some() && later.all(|it| is_overwrite(it.lag))
+    /// Whether there are cutoffs from after a write was received, and plain overwrites have left them all. The key
+    /// then holds what it would if the write had been applied just before the last. One that lies in the future
+    /// is from a fast clock, and may be from before the write.
+    pub(super) fn show_overwrite_since(&self, write: &Write) -> bool {
+        let since = write.received.earliest;
+        self.last_used <= write.by_wall_clock().received.earliest
+            && self.each.iter().any(|it| since < it.time)
+            && self.each.iter().all(|it| it.time <= write.now.max(write.received.at))
     }
 
     /// A gateway whose clock was set back leaves two cutoffs. One keeps the order of its own commands, and
     /// the other is for gateways that would take that one for a fast clock's.
-    pub(super) fn raise(&mut self, write: &Write, reach: Reach) {
+    ///
+    /// A command that `is_blind` does not depend on what the key held.
+    pub(super) fn raise(&mut self, write: &Write, reach: Reach, is_blind: bool) {
         let (gateway, wall) = (write.source.gateway, write.now.saturating_sub(write.lead));
         let mut own = self.take(gateway);
         if write.lead > CLOCK_AGREEMENT {
-            self.raise(&write.by_wall_clock(), reach);
+            self.raise(&write.by_wall_clock(), reach, is_blind);
         }
         // A cutoff spares a connection's later writes only if no other connection's would end them.
         let is_sole = own.source == write.source || own.time <= write.received.earliest;
         own.source = if is_sole { write.source } else { Source { gateway, connection: 0 } };
         own.raise(write.ends_before(reach, true), write.ends_before(reach, false));
 
-        self.0.retain(|it| it.time.abs_diff(wall) < KEPT);
+        self.each.retain(|it| it.time.abs_diff(wall) < KEPT);
         let mut merged = self.take(0);
-        self.0.sort_unstable_by_key(|it| std::cmp::Reverse(it.time));
-        while let Some(&oldest) = self.0.last()
-            && (self.0.len() > MOST - 2 || oldest.time + MERGED_AFTER < wall)
+        self.each.sort_unstable_by_key(|it| std::cmp::Reverse(it.time));
+        while let Some(&oldest) = self.each.last()
+            && (self.each.len() > MOST - 2 || oldest.time + MERGED_AFTER < wall)
         {
             merged.raise(oldest.time, oldest.time_for(false));
-            self.0.pop();
+            self.each.pop();
         }
-        self.0.extend([merged, own].into_iter().filter(|it| it.time > 0));
+        self.each.extend([merged, own].into_iter().filter(|it| it.time > 0));
+
+        if !is_blind || reach == Reach::All {
+            self.last_used = self.last_used.max(write.received.at);
+        }
+        let latest = self.each.iter().map(|it| it.time).max().unwrap_or(0);
+        self.last_used = if self.last_used + KEPT < wall { 0 } else { self.last_used.min(latest) };
     }
 
     fn take(&mut self, gateway: u32) -> Cutoff {
-        let place = self.0.iter().position(|it| it.source.gateway == gateway);
-        place.map(|place| self.0.remove(place)).unwrap_or_default()
+        let place = self.each.iter().position(|it| it.source.gateway == gateway);
+        place.map(|place| self.each.remove(place)).unwrap_or_default()
     }
 }
 
@@ -214,16 +235,18 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let mut cutoffs = Cutoffs::default();
-        cutoffs.raise(&write(1, 2, SECOND + 3, false), Reach::Overdue);
+        cutoffs.raise(&write(1, 2, SECOND + 3, false), Reach::Overdue, true);
         let pinned = [[1, 0, 0, 0], [2, 0, 0, 0], [67, 66, 15, 0], [0; 4], [64, 66, 15, 0]];
         assert_eq!(cutoffs.encode(), pinned.concat());
+        cutoffs.raise(&write(1, 2, SECOND + 3, false), Reach::GivenUp, false);
+        assert_eq!(cutoffs.encode(), [pinned.concat(), vec![67, 66, 15, 0, 0, 0, 0]].concat());
     }
 
     #[test]
     fn a_write_is_refused_before_the_cutoffs_that_end_it_are_forgotten() {
         let (old, mut cutoffs) = (write(1, 1, START, false), Cutoffs::default());
-        cutoffs.raise(&write(2, 1, START + 1, false), Reach::All);
-        cutoffs.raise(&write(3, 1, START + 2 * KEPT, false), Reach::GivenUp);
+        cutoffs.raise(&write(2, 1, START + 1, false), Reach::All, true);
+        cutoffs.raise(&write(3, 1, START + 2 * KEPT, false), Reach::GivenUp, true);
         assert_eq!(cutoffs.encode().len(), CUTOFF_BYTES);
         assert!(cutoffs.end(&Write { now: START + 2 * KEPT, ..old }));
     }
@@ -237,13 +260,13 @@ mod tests {
             others in prop::collection::vec((2..12u32, 0..SECOND), 0..30),
         ) {
             let mut cutoffs = Cutoffs::default();
-            cutoffs.raise(&write(1, 2, START + 2 * SECOND, false), reach);
+            cutoffs.raise(&write(1, 2, START + 2 * SECOND, false), reach, true);
             let mut now = START + 2 * SECOND;
             for (gateway, later) in others {
                 now += later;
                 // Only a write that was given up is ended whatever the clocks show.
                 let skew = if reach == Reach::GivenUp { skew } else { skew.min(3600 * SECOND) };
-                cutoffs.raise(&write(gateway, 1, now + skew - 3600 * SECOND, false), Reach::GivenUp);
+                cutoffs.raise(&write(gateway, 1, now + skew - 3600 * SECOND, false), Reach::GivenUp, false);
                 prop_assert!(cutoffs.encode().len() <= MAX_ANNOTATION);
                 cutoffs = Cutoffs::decode(&cutoffs.encode());
             }

@@ -215,16 +215,34 @@ async fn goes_on_behind(write: &str, enders: &str) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended() {
-    for drain in ["GETDEL a", "GETSET a 0", "RENAME a drained", "SETTLE a|GETDEL a"] {
-        assert!(!goes_on_behind("INCR a", drain).await, "{drain}");
+    for credit in ["INCR a", "SET a 2", "ERASE a"] {
+        for drain in [
+            "GETDEL a",
+            "GETSET a 0",
+            "DEL a",
+            "RENAME a drained",
+            "MULTI\nGET a\nSET a 0\nEXEC",
+            "SETTLE a|GETDEL a",
+            "SETTLE a|SET a 0",
+            "GETDEL a|SET a 0",
+            "ERASE a",
+        ] {
+            assert!(!goes_on_behind(credit, drain).await, "{credit}, {drain}");
+        }
+        for overwrite in ["SET a 0", "MSET a 0 c 0", "MULTI\nINCR c\nSET a 0\nEXEC"] {
+            assert!(goes_on_behind(credit, overwrite).await, "{credit}, {overwrite}");
+        }
     }
-    assert!(goes_on_behind("INCR a", "SET a 0").await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write has followed")]
-async fn known_issue_a_write_follows_a_set_that_a_drain_of_its_key_has_ended() {
-    assert!(!goes_on_behind("SET a 2", "GETDEL a").await, "a write has followed");
+async fn no_write_follows_one_that_an_earlier_overwrite_with_a_fast_clock_has_ended() {
+    let gateway = Gateway::new();
+    assert_eq!(gateway.sibling(60_000).connect().codes("SET a 0").await, "+OK");
+    gateway.script([Fate::After(1000)]);
+    let mut closed = gateway.send_and_close("SETTLE slow|INCR a|SETTLE next|DECR b").await;
+    assert!(closed.first_lines(4).await[1].starts_with("-NOTAPPLIED another connection"));
+    assert_eq!(gateway.connect().codes("EXISTS b").await, ":0");
 }
 
 #[tokio::test(start_paused = true)]

@@ -202,7 +202,7 @@ async fn an_origin_consents_to_no_write_that_it_would_not_apply_itself() {
     assert!(!home.ask(number, 1, plain(), large).await, "the reply has no room");
 
     let ((later, at), mut cutoffs) = (scene.caller(2), Cutoffs::default());
-    later.raise(at, Reach::All, &mut cutoffs);
+    later.raise(at, (Reach::All, false), &mut cutoffs);
     assert!(!home.ask(number, 2, (received, cutoffs.encode()), Reply::OK).await, "it is ended");
 
     assert!(home.ask(number, 3, plain(), Reply::OK).await);
