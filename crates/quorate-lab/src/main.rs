@@ -35,6 +35,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
+    quorate::keep_freed_memory();
     // Under a low limit the command still runs, and reports any session that it can't open.
     _ = quorate_client::raise_file_limit();
     // Cargo builds no other package's binary for this one's tests, so they link this as `quorate`.

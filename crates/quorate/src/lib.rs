@@ -11,6 +11,7 @@ mod certificate;
 mod core_dumps;
 mod data;
 mod exit;
+mod heap;
 mod holders;
 mod issued;
 mod keygen;
@@ -24,3 +25,4 @@ mod status;
 mod times;
 
 pub use core_dumps::disable_core_dumps;
+pub use heap::keep_freed_memory;

@@ -7,6 +7,7 @@ use quorate_gateway::Metered;
 static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);
 
 fn main() -> std::process::ExitCode {
+    quorate::keep_freed_memory();
     // Under a low limit the command still runs, and reports any session that it can't open.
     _ = quorate_client::raise_file_limit();
     quorate::cli::main()
