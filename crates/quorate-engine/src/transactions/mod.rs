@@ -8,7 +8,7 @@
 //! | Module | Its job |
 //! |---|---|
 //! | [`version`] | What a key holds: a version, or an intent with two |
-//! | [`plaintext`] | How that is stored, and how earlier releases stored it |
+//! | [`plaintext`], `delta` | How that is stored, and how earlier releases stored it |
 //! | [`status`] | Attempts' ids, status records, and a client's copies of them |
 //! | [`seen`] | What a get found, and whether a key is unchanged since |
 //! | [`reads`] | How a get and a backup read an intent |
@@ -22,6 +22,7 @@
 
 pub mod attempt;
 pub mod cleanup;
+mod delta;
 pub mod id;
 pub mod plaintext;
 pub mod reads;

@@ -2,24 +2,26 @@
 //!
 //! It is the values, the name, the fields, zeros up to a size class, the offset of the fields in four
 //! bytes, and the format. The value comes first so that a get can hand over the decrypted buffer. An
-//! intent that leaves the value's bytes as they are holds them once. A stamp is left out if it is the
+//! intent holds only once the bytes that its two values share. A stamp is left out if it is the
 //! *origin*, the ballot of encryption, which identity writes keep.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
+use super::delta::Delta;
 use super::status::AttemptId;
 use super::upgrade::OldId;
 use super::version::{Body, Intent, MAX_UNLOCKED, Premises, Stamp, Version};
 use crate::envelope::{self, Content, MAX_ANNOTATION, Space};
 use crate::error::Reason;
-use quorate_protocol::crypto::encode;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_NAME, MAX_VALUE};
 use quorate_protocol::time::Micros;
 
 const FORMAT: u8 = 3;
 const TRAILER: usize = 5;
+const FITS: &str = "its lists are short";
 
 /// The longest plaintext: an intent with two values and every premise.
 pub const MAX_PLAINTEXT: usize = MAX_CIPHERTEXT - 40;
@@ -57,10 +59,31 @@ enum Extras {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "it lives only while a plaintext is coded")]
 enum Lock {
     None,
-    Intent { id: AttemptId, new: Box<Outline>, shares_value: bool, premises: Premises },
+    Intent { id: AttemptId, new: Outline, source: Source, premises: Premises },
     Old(OldId),
+}
+
+/// Where an intent's new value is.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Source {
+    /// It follows the old one.
+    Whole,
+    /// It is the old one.
+    Shared,
+    /// Its literals follow the old one.
+    Delta(Delta),
+}
+
+impl Source {
+    fn of(old: &[u8], new: &[u8]) -> Self {
+        if old == new {
+            return Self::Shared;
+        }
+        Some(Delta::between(old, new)).filter(|it| !it.is_empty()).map_or(Self::Whole, Self::Delta)
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -139,24 +162,31 @@ impl Plaintext {
     /// Unless it [is within limits](Self::is_within_limits).
     pub fn encode(&self, origin: Ballot) -> Vec<u8> {
         assert!(self.is_within_limits(), "the caller checks lengths");
-        let (version, second, lock) = match &self.body {
-            Body::Plain(version) => (version, &[][..], Lock::None),
-            Body::OldIntent(id, version) => (version, &[][..], Lock::Old(*id)),
+        let mut parts = SmallVec::<[&[u8]; 6]>::new();
+        let (version, lock) = match &self.body {
+            Body::Plain(version) => (version, Lock::None),
+            Body::OldIntent(id, version) => (version, Lock::Old(*id)),
             Body::Intent(intent) => {
                 let Intent { id, old, new, premises } = &**intent;
-                let shares_value = value(old) == value(new);
-                let second = if shares_value { &[] } else { value(new) };
-                let (new, premises) = (Box::new(Outline::of(new, origin)), premises.clone());
-                (old, second, Lock::Intent { id: *id, new, shares_value, premises })
+                let source = Source::of(value(old), value(new));
+                match &source {
+                    Source::Whole => parts.push(value(new)),
+                    Source::Shared => {}
+                    Source::Delta(delta) => parts.extend(delta.literals(value(new))),
+                }
+                let (new, premises) = (Outline::of(new, origin), premises.clone());
+                (old, Lock::Intent { id: *id, new, source, premises })
             }
         };
         let fields =
             Fields { space: self.space as u8, version: Outline::of(version, origin), lock };
-        let parts = [value(version), second, &self.name, &encode(&fields)];
-        let offset: usize = parts[..3].iter().map(|part| part.len()).sum();
-        let length = size_class(offset + parts[3].len() + TRAILER);
+        parts.insert(0, value(version));
+        parts.push(&self.name);
+        let offset: usize = parts.iter().map(|part| part.len()).sum();
+        let length = size_class(offset + borsh::object_length(&fields).expect(FITS) + TRAILER);
         let mut plaintext = Vec::with_capacity(length);
         parts.iter().for_each(|part| plaintext.extend_from_slice(part));
+        fields.serialize(&mut plaintext).expect(FITS);
         plaintext.resize(length - TRAILER, 0);
         plaintext.extend((offset as u32).to_le_bytes());
         plaintext.push(FORMAT);
@@ -182,9 +212,19 @@ impl Plaintext {
         let body = match lock {
             Lock::None => Body::Plain(version),
             Lock::Old(id) => Body::OldIntent(id, version),
-            Lock::Intent { id, new, shares_value, premises } => {
-                let mut shared = plaintext.slice_ref(value(&version));
-                let new = new.fill(if shares_value { &mut shared } else { &mut front }, origin)?;
+            Lock::Intent { id, new, source, premises } => {
+                let new = match source {
+                    Source::Whole => new.fill(&mut front, origin)?,
+                    Source::Shared => {
+                        new.fill(&mut plaintext.slice_ref(value(&version)), origin)?
+                    }
+                    Source::Delta(delta) => {
+                        let (mut rest, length) = (&front[..], new.content?.bytes as usize);
+                        let whole = delta.apply(value(&version), &mut rest, length)?;
+                        front = plaintext.slice_ref(rest);
+                        new.fill(&mut whole.into(), origin)?
+                    }
+                };
                 Body::Intent(Box::new(Intent { id, old: version, new, premises }))
             }
         };

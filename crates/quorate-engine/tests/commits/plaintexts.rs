@@ -79,6 +79,41 @@ fn the_largest_writes_fit_their_bounds() {
     assert!(length(locked(old.clone(), old, 0)) <= MAX_VALUE * 9 / 8);
 }
 
+fn holding(bytes: &[u8]) -> Version {
+    Version { content: Some(Content::string(Bytes::copy_from_slice(bytes))), ..deleted(3) }
+}
+
+/// Lines of 80 bytes, which differ only in their numbers.
+fn lines(numbers: std::ops::Range<u32>) -> Vec<u8> {
+    numbers.flat_map(|it| format!("{:x<64}{:016x}", "paid ", it * 7919).into_bytes()).collect()
+}
+
+#[test]
+fn an_intent_holds_little_more_than_its_old_value_and_what_changes() {
+    let old = [b"head0", &*lines(10..110), b"tail0"].concat();
+    let changes = [
+        [b"head0", &*lines(10..111), b"tail0"].concat(),
+        [b"head1", &*lines(10..111), b"tail1"].concat(),
+        [b"head1", &*lines(9..110), b"tail1"].concat(),
+        [b"head1", &*lines(11..111), b"tail1"].concat(),
+        [b"head1", &*lines(9..109), b"tail1"].concat(),
+        [b"head1", &*lines(10..60), &*lines(61..110), b"tail1"].concat(),
+        [b"head1", &*lines(10..30), b"new", &*lines(30..90), b"new", &*lines(90..110)].concat(),
+    ];
+    for (number, new) in changes.iter().enumerate() {
+        let length = round_trip(&of(locked(holding(&old), holding(new), 0))).len();
+        assert!(length <= 9216, "change {number} takes {length} bytes");
+    }
+}
+
+#[test]
+fn the_format_of_a_delta_is_pinned() {
+    let old = lines(0..2);
+    let bytes = round_trip(&of(locked(holding(&old), holding(&[b"<", &*old, b">"].concat()), 0)));
+    assert_eq!(&bytes[..163], [&*old, b"<>k"].concat());
+    assert!(hex::encode(bytes).contains("02010000000000000001000000a0000000"));
+}
+
 #[test]
 fn lengths_fall_in_few_classes() {
     let length = |body| round_trip(&of(body)).len();
@@ -138,11 +173,17 @@ fn versions() -> impl Strategy<Value = Version> {
     })
 }
 
+/// A value that is pieced together from parts of one text, as another may be.
+fn excerpts() -> impl Strategy<Value = Version> {
+    let excerpt = (0..1600usize, 0..600usize).prop_map(|(at, n)| lines(0..30)[at..at + n].to_vec());
+    prop::collection::vec(excerpt, 0..6).prop_map(|parts| holding(&parts.concat()))
+}
+
 proptest! {
     #[test]
     fn plaintexts_come_back_and_damaged_ones_never_panic(
-        old in versions(),
-        new in versions(),
+        old in prop_oneof![versions(), excerpts()],
+        new in prop_oneof![versions(), excerpts()],
         unlocked in 0..3usize,
         damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
     ) {
