@@ -14,8 +14,8 @@ use quorate_protocol::map::{Epoch, NodeId};
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 pub use quorate_protocol::status::Cause;
-use quorate_protocol::storage::Position;
 use quorate_protocol::storage::writes::{Update, WriteStore};
+use quorate_protocol::storage::{Position, Usage};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 /// What passes need of the rest of their replica.
@@ -75,8 +75,11 @@ pub trait Host {
     /// Whether a peer says that it votes, though perhaps not in every namespace.
     fn is_voting(&self, peer: NodeId) -> bool;
 
-    /// Where its store's feed ends. That only tells followers how much of a listing is left.
+    /// Where its store's feed ends. Whatever it stores later comes at or after that.
     fn feed_end(&self) -> Position;
+
+    /// What all its namespaces take.
+    fn usage(&self) -> Usage;
 }
 
 /// Durations and bounds. No answer depends on one.
@@ -110,6 +113,8 @@ pub struct Settings {
     pub reply_bytes: usize,
     /// No write is fetched while this many bytes of fetched ones wait for the disk.
     pub unlanded_bytes: usize,
+    /// The keys in a peer's ration, beyond three whole merges of the store.
+    pub least_ration: u64,
 }
 
 impl Default for Settings {
@@ -129,6 +134,7 @@ impl Default for Settings {
             tallied_writes: 1 << 21,
             reply_bytes: 128 << 10,
             unlanded_bytes: 32 << 20,
+            least_ration: 1 << 20,
         }
     }
 }

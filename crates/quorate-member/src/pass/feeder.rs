@@ -7,6 +7,7 @@ use super::api::Output;
 use super::namespace::Pass;
 use super::namespaces::Namespaces;
 use super::pace::{self, DISK_WAIT, Pace};
+use super::ration;
 use super::view::Context;
 use crate::acceptor::PREFETCHED;
 use quorate_protocol::crypto::{Digest, HashDomain};
@@ -23,7 +24,7 @@ use quorate_protocol::offence::Offence;
 use quorate_protocol::record::{Id, Key, Namespace};
 use quorate_protocol::storage::writes::Entry;
 use quorate_protocol::storage::{Damaged, Position};
-use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::time::Micros;
 use quorate_protocol::wire::Cursor;
 
 /// The part of its time that a replica which serves clients gives to its followers is one in this.
@@ -32,10 +33,6 @@ const SHARE: Micros = 7;
 const MOST_SHOWN: usize = 1 << 20;
 /// The most stretches of the feed that one page passes. Lookups may have shown nearly all their tops.
 const STRETCHES: usize = 12;
-/// While it serves clients, a follower may begin so many sessions at once, and then one in each gap. Each has a
-/// listing of its own, so a follower that kept starting again would always take the whole share.
-const SESSIONS_AT_ONCE: Micros = 8;
-const SESSION_GAP: Micros = 4 * SECOND;
 
 struct Listing {
     wanted: BTreeMap<Namespace, Ballot>,
@@ -72,6 +69,8 @@ struct Feed {
     listing: Option<Listing>,
     /// The exact ranks so far, of a lookup that waits for the disk.
     answers: Vec<Rank>,
+    /// How many stretches of the feed its listing has passed, and has yet to pay for.
+    stretches: usize,
 }
 
 type Served<T> = Poll<Result<T, Damaged>>;
@@ -80,10 +79,10 @@ pub(super) struct Feeder {
     feeds: BTreeMap<NodeId, Feed>,
     /// The followers take turns, and each one's requests are served in order.
     requests: VecDeque<(NodeId, VecDeque<Request>)>,
-    /// The time up to which each follower has used up its new sessions.
-    opened_until: BTreeMap<NodeId, Micros>,
     /// Marks its cursors. Another's may be of a feed that has since been rolled back.
     issuer: u64,
+    /// Where the feed ended when the last commit landed and gave its receipts.
+    receipted: Option<Cursor>,
     /// Until then, those that are left wait for the disk.
     stalled_until: Micros,
     pub(super) pace: Pace,
@@ -107,10 +106,26 @@ fn is_paced(request: &Request) -> bool {
     !matches!(request, Request::Pull { again, list, entries: 0 } if again.is_empty() && list.is_empty())
 }
 
+/// What a reply takes of its follower's ration.
+fn keys_in(request: &Request, body: &Body) -> u64 {
+    let of_writes = |count: usize| {
+        ration::of_writes(count as u64, borsh::object_length(body).unwrap_or(0) as u64)
+    };
+    match (request, body) {
+        (Request::Lookup { ids, expected: Some(_), .. }, _) => ids.len() as u64,
+        (Request::Lookup { ids, .. }, _) => of_writes(ids.len()),
+        (_, Body::Page(page)) => page.entries.iter().map(|it| it.tops.len() as u64).sum(),
+        (_, Body::Writes(writes)) => of_writes(writes.len()),
+        (_, Body::Batches(batches)) => of_writes(batches.len()),
+        _ => 0,
+    }
+}
+
 impl Feeder {
-    pub(super) fn new(issuer: u64) -> Self {
-        let (feeds, requests, opened_until) = Default::default();
-        Self { feeds, requests, opened_until, issuer, stalled_until: 0, pace: Pace::new(SHARE) }
+    pub(super) fn new(issuer: u64, least_ration: u64) -> Self {
+        let (feeds, requests, receipted) = Default::default();
+        let pace = Pace::new(SHARE, least_ration);
+        Self { feeds, requests, issuer, receipted, stalled_until: 0, pace }
     }
 
     pub(super) fn request(&mut self, follower: NodeId, request: Request) -> Result<(), Offence> {
@@ -145,6 +160,11 @@ impl Feeder {
         });
     }
 
+    /// It has been given the receipts of all that is stored before this place.
+    pub(super) fn note_receipted(&mut self, position: Position) {
+        self.receipted = Some(Cursor { issuer: self.issuer, position });
+    }
+
     pub(super) fn report(&mut self, namespace: Namespace) {
         for feed in self.feeds.values_mut() {
             feed.unreported.insert(namespace);
@@ -155,10 +175,14 @@ impl Feeder {
         self.feeds.values_mut().for_each(|feed| feed.unreported.extend(feed.sent.keys()));
     }
 
+    /// When a follower's request may be served.
+    fn due(&self, follower: NodeId, request: &Request) -> Micros {
+        if is_paced(request) { self.pace.ready_for(follower) } else { 0 }
+    }
+
     pub(super) fn next_wake(&self) -> Micros {
-        let due =
-            |(_, queue): &(_, VecDeque<_>)| if is_paced(&queue[0]) { self.pace.ready() } else { 0 };
-        self.requests.iter().map(due).min().unwrap_or(Micros::MAX).max(self.stalled_until)
+        let due = self.requests.iter().map(|(follower, queue)| self.due(*follower, &queue[0]));
+        due.min().unwrap_or(Micros::MAX).max(self.stalled_until)
     }
 
     pub(super) fn poll(
@@ -169,7 +193,7 @@ impl Feeder {
     ) -> Result<(), Damaged> {
         let mut served = VecDeque::new();
         for (follower, mut queue) in std::mem::take(&mut self.requests) {
-            if !is_paced(&queue[0]) || self.pace.ready() <= cx.now {
+            if self.due(follower, &queue[0]) <= cx.now {
                 let reply = self.serve(cx, namespaces, follower, &mut queue[0])?;
                 if let Poll::Ready((reports, body)) = reply {
                     let (epoch, incarnations) = (cx.view.group().epoch, cx.view.shown());
@@ -189,19 +213,6 @@ impl Feeder {
         Ok(())
     }
 
-    fn may_open(&mut self, now: Micros, follower: NodeId) -> bool {
-        if !self.pace.has_clients(now) {
-            return true;
-        }
-        let used = self.opened_until.entry(follower).or_default();
-        let until = now.max(*used) + SESSION_GAP;
-        let is_allowed = until <= now + SESSIONS_AT_ONCE * SESSION_GAP;
-        if is_allowed {
-            *used = until;
-        }
-        is_allowed
-    }
-
     fn serve(
         &mut self,
         cx: Context,
@@ -212,10 +223,7 @@ impl Feeder {
         if let Request::Open(slots) = request {
             self.feeds.remove(&follower);
             // A newcomer stands for the members that have left, so no merge may count it before it has theirs.
-            if cx.view.me().is_some()
-                && cx.view.group().scope.slots.covers(slots)
-                && self.may_open(cx.now, follower)
-            {
+            if cx.view.me().is_some() && cx.view.group().scope.slots.covers(slots) {
                 self.feeds.insert(follower, Feed::new(self.issuer, slots.clone(), namespaces));
             }
         }
@@ -226,10 +234,10 @@ impl Feeder {
         let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
         let mut effort = 1;
         let served = match request {
-            Request::Open(_) => feed.page(cx, namespaces, 0, &mut effort),
+            Request::Open(_) => feed.page(cx, namespaces, self.receipted, 0, &mut effort),
             Request::Pull { again, list, entries } => {
                 feed.begin(std::mem::take(again), std::mem::take(list));
-                feed.page(cx, namespaces, *entries as usize, &mut effort)
+                feed.page(cx, namespaces, self.receipted, *entries as usize, &mut effort)
             }
             Request::Lookup { namespace, ids, expected, is_for_old_group } => match namespaces
                 .get(namespace)
@@ -251,6 +259,10 @@ impl Feeder {
             Request::Batches(roots) => Poll::Ready(Ok(batches(cx, namespaces, roots, &mut effort))),
         };
         self.pace.spend(cx.now, effort);
+        if let Poll::Ready(Ok((reports, body))) = &served {
+            let keys = reports.len() as u64 + keys_in(request, body) + feed.take_passed(cx);
+            self.pace.charge(cx.now, follower, keys);
+        }
         served
     }
 }
@@ -259,7 +271,12 @@ impl Feed {
     fn new(issuer: u64, slots: SlotSet, namespaces: &Namespaces) -> Self {
         let (receipts, sent, answers) = Default::default();
         let unreported = namespaces.names().collect();
-        Self { issuer, slots, receipts, unreported, sent, listing: None, answers }
+        Self { issuer, slots, receipts, unreported, sent, listing: None, answers, stretches: 0 }
+    }
+
+    /// What the tops that its listing has looked at count for. Leaving one out is several times cheaper than naming it.
+    fn take_passed(&mut self, cx: Context) -> u64 {
+        (std::mem::take(&mut self.stretches) * cx.view.settings.page.div_ceil(8)) as u64
     }
 
     fn wants(&self, ids: &[Id]) -> bool {
@@ -310,6 +327,7 @@ impl Feed {
         &mut self,
         cx: Context,
         namespaces: &Namespaces,
+        receipted: Option<Cursor>,
         entries: usize,
         effort: &mut Micros,
     ) -> Served<(Vec<Report>, Body)> {
@@ -327,7 +345,8 @@ impl Feed {
         });
         let fitting = fitting.count();
         let has_more = !has_all_receipts || self.unreported.len() > fitting;
-        let mut page = Page { has_more, ..Page::default() };
+        let mut page =
+            Page { has_more, receipted: receipted.filter(|_| !has_more), ..Page::default() };
         if entries > 0 && !has_more {
             // Receipts go out even while the listing waits for the disk.
             let listed = self.list(cx, entries, &mut page, effort)?;
@@ -364,6 +383,7 @@ impl Feed {
             let found = cx.host.store().try_entries(&listing.wanted, listing.position, limit)?;
             let Poll::Ready(found) = found else { break };
             (served, *effort) = (Poll::Ready(Ok(())), *effort + pace::of_probes(limit / 4));
+            self.stretches += 1;
             for entry in found.entries {
                 if !listing.wants(&entry) || !self.slots.contains(slot(&entry.key.id)) {
                     continue;

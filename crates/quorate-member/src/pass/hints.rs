@@ -75,6 +75,15 @@ impl Hints {
         self.blocking > 0
     }
 
+    /// Has a merge wait for every hint. Returns their keys.
+    pub(super) fn block_merge_again(&mut self) -> Vec<Id> {
+        self.by_key.values_mut().for_each(|hint| hint.blocks_merge = true);
+        self.blocking = self.by_key.len();
+        let mut ids = Vec::from_iter(self.by_key.keys().copied());
+        ids.sort_unstable();
+        ids
+    }
+
     pub(super) fn add(&mut self, id: Id, mut new: Hint) {
         if let Some(old) = self.remove(&id) {
             let is_other = old.latest.fingerprint != new.latest.fingerprint;

@@ -19,6 +19,7 @@
 //! | `comparison`, `agenda` | Which of its keys to look up, and when |
 //! | `endorser` | Its endorsements |
 //! | `pace` | Repair's share of the time |
+//! | `ration` | What one peer may take of that |
 
 mod agenda;
 mod api;
@@ -33,6 +34,7 @@ mod lookup;
 mod namespace;
 mod namespaces;
 mod pace;
+mod ration;
 mod receipts;
 mod settling;
 mod source;
@@ -123,8 +125,8 @@ impl Passes {
         Self {
             view: View::new(settings, cluster, (node, secret), group, incarnations, rng.random()),
             namespaces: Namespaces::default(),
-            follower: Follower::new(),
-            feeder: Feeder::new(rng.random()),
+            follower: Follower::new(settings.least_ration),
+            feeder: Feeder::new(rng.random(), settings.least_ration),
             rng,
             in_flight: None,
             damaged: BTreeSet::new(),
@@ -401,7 +403,7 @@ impl Passes {
         let is_news = self.view.learn(node, number);
         if let Some(member) = self.view.member(node).filter(|_| is_news) {
             self.follower.supersede(&self.view, &mut self.namespaces, member);
-            self.namespaces.for_each(|pass| pass.supersede(&self.view, member));
+            self.namespaces.for_each(|pass| pass.supersede(member));
         }
     }
 
@@ -414,7 +416,9 @@ impl Passes {
         (self.view.condition, self.view.is_provisional) = (condition, is_provisional);
         self.view.end_wait();
         self.namespaces.for_each(|pass| pass.books_mut().begin_merge(condition));
-        self.start_over();
+        self.end_sessions();
+        let members = Vec::from_iter(self.view.nodes());
+        self.namespaces.for_each(|pass| pass.start_over(&self.view, &members));
     }
 
     /// Whether every namespace has merged, or would have but for a provisional incarnation or a first copy.
@@ -476,7 +480,7 @@ impl Passes {
         self.namespaces.for_each(Pass::forget_comparison);
         self.namespaces.for_each(|pass| pass.books_mut().enter_group(&self.view, &last));
         self.end_sessions();
-        self.namespaces.for_each(|pass| pass.regroup(&self.view, was_among_voters));
+        self.namespaces.for_each(|pass| pass.regroup(&self.view, &last, was_among_voters));
     }
 
     /// Says which groups the cluster has had, each with all the slots that it held then.
@@ -537,7 +541,7 @@ impl Passes {
 
     fn start_over(&mut self) {
         self.end_sessions();
-        self.namespaces.for_each(|pass| pass.start_over(&self.view));
+        self.namespaces.for_each(|pass| pass.start_over(&self.view, &[]));
     }
 }
 
@@ -630,6 +634,10 @@ impl Passes {
             self.follow_restores();
             self.tell_ceilings();
             self.review_damage(host.store());
+            let usage = host.usage();
+            for pace in [&mut self.feeder.pace, &mut self.follower.pace] {
+                pace.rations.fit(now.steady, usage);
+            }
         }
         let cx = Context { now: now.steady, view: &self.view, host };
         let mut changed = self.namespaces.poll(now, cx, out)?;
@@ -719,9 +727,14 @@ impl Passes {
                 let accepted = (accepted.len() < batch.writes().len()).then_some(*accepted);
                 let receipt = Receipt { namespace, root: batch.root(), accepted };
                 self.feeder.send_receipt(&receipt, self.view.settings.unsent_receipts);
+                let keys = ration::of_writes(batch.writes().len() as u64, batch.weight() as u64);
+                for pace in [&mut self.feeder.pace, &mut self.follower.pace] {
+                    pace.rations.credit(keys);
+                }
                 all.push(acceptance);
             }
         }
+        self.feeder.note_receipted(host.feed_end());
         all
     }
 }

@@ -3,6 +3,8 @@
 //! A live request waits for whatever the replica is doing. The state machine has no clock to time its work
 //! with, so it counts each kind at about what that costs.
 
+use super::ration::Rations;
+use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, Micros};
 
 /// How long after a client's request the replica counts as serving clients.
@@ -32,11 +34,12 @@ pub(super) struct Pace {
     /// The time up to which that is spent.
     spent: Micros,
     live_until: Micros,
+    pub(super) rations: Rations,
 }
 
 impl Pace {
-    pub(super) fn new(parts: Micros) -> Self {
-        Self { parts, spent: 0, live_until: 0 }
+    pub(super) fn new(parts: Micros, least_ration: u64) -> Self {
+        Self { parts, spent: 0, live_until: 0, rations: Rations::new(least_ration) }
     }
 
     /// Notes clients' requests, which pay for `credit` more of repair.
@@ -45,13 +48,25 @@ impl Pace {
         self.live_until = now + LIVE_FOR;
     }
 
-    pub(super) fn has_clients(&self, now: Micros) -> bool {
+    fn has_clients(&self, now: Micros) -> bool {
         now < self.live_until
     }
 
     /// When more work may begin.
     pub(super) fn ready(&self) -> Micros {
         self.spent.min(self.live_until)
+    }
+
+    /// The same for work that this peer causes.
+    pub(super) fn ready_for(&self, peer: NodeId) -> Micros {
+        self.spent.max(self.rations.ready(peer)).min(self.live_until)
+    }
+
+    /// Takes so many keys from a peer's ration.
+    pub(super) fn charge(&mut self, now: Micros, peer: NodeId, keys: u64) {
+        if self.has_clients(now) {
+            self.rations.spend(now, peer, keys);
+        }
     }
 
     pub(super) fn spend(&mut self, now: Micros, effort: Micros) {

@@ -39,7 +39,8 @@ pub(super) struct Session {
     /// The last one that had no unaccounted write below it.
     minimum: Ballot,
     pub(super) hints: Hints,
-    /// Each of the peer's tops before this place is held, hinted or looked up, so no listing need repeat it.
+    /// Whatever the peer has accepted or merged before this place is held, hinted or looked up. No listing need
+    /// repeat that.
     cursor: Option<Cursor>,
     /// How many of its hints have lately come to nothing.
     vain_hints: usize,
@@ -47,7 +48,7 @@ pub(super) struct Session {
     wasted_listings: usize,
 }
 
-/// What lasts for one incarnation of the peer.
+/// What lasts for one incarnation of the peer. Its penalties go on to the next.
 pub(super) struct Source {
     pub(super) session: Session,
     /// How many lookups in a row have left one of its hints standing, and brought no write.
@@ -81,6 +82,13 @@ impl Source {
             self.session.unlist(0);
             self.session.hints = Hints::new(seed);
         }
+    }
+
+    /// The peer has a new incarnation. Its cursor names its process, and so ends only with that.
+    pub(super) fn supersede(&mut self) {
+        self.session.close();
+        (self.claim, self.endorsement, self.evidence) = (Ballot::ZERO, None, Evidence::default());
+        (self.head_starts, self.has_had_head_start) = (HeadStarts::default(), false);
     }
 
     pub(super) fn new(seed: u64) -> Self {
@@ -117,6 +125,12 @@ impl Session {
     pub(super) fn close(&mut self) {
         (self.stage, self.stance, self.listed) = (Stage::Unlisted(0), None, None);
         (self.paged, self.minimum) = (Ballot::ZERO, Ballot::ZERO);
+    }
+
+    /// Takes over the hints and the cursor of a session from before a merge began. Returns the hinted keys.
+    pub(super) fn resume(&mut self, earlier: Self) -> Vec<Id> {
+        (self.hints, self.cursor) = (earlier.hints, earlier.cursor);
+        self.hints.block_merge_again()
     }
 
     pub(super) fn stance(&self) -> Option<&Stance> {
@@ -178,9 +192,13 @@ impl Session {
 
     /// The listing has reached a place. That counts only if it has shed no hint.
     pub(super) fn reach(&mut self, cursor: Option<Cursor>) {
+        self.move_cursor(cursor.filter(|_| self.is_listing()));
+    }
+
+    fn move_cursor(&mut self, cursor: Option<Cursor>) {
         let Some(cursor) = cursor else { return };
         let is_past = |it: Cursor| it.issuer == cursor.issuer && it.position > cursor.position;
-        if self.is_listing() && !self.cursor.is_some_and(is_past) {
+        if !self.cursor.is_some_and(is_past) {
             self.cursor = Some(cursor);
         }
     }
@@ -211,9 +229,12 @@ impl Session {
     }
 
     /// Every receipt of the last page has been accounted for.
-    pub(super) fn end_page(&mut self) {
+    pub(super) fn end_page(&mut self, receipted: Option<Cursor>) {
         if self.is_following() {
             self.minimum = self.paged;
+            // A merge gives no receipts for what it stores.
+            let votes = self.listed.is_some_and(|it| it.condition == Condition::Voting);
+            self.move_cursor(receipted.filter(|_| votes));
         }
     }
 

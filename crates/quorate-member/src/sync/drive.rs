@@ -16,7 +16,7 @@ use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::{NodeId, Phase};
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::writes::{Change, Update, WriteStore};
-use quorate_protocol::storage::{Position, Storage};
+use quorate_protocol::storage::{Position, Storage, Usage};
 use quorate_protocol::time::Micros;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 
@@ -93,6 +93,14 @@ impl<S: Storage> Host for Replica<S> {
 
     fn feed_end(&self) -> Position {
         self.store.feed_end()
+    }
+
+    fn usage(&self) -> Usage {
+        let add = |all: Usage, (_, it): (_, Usage)| Usage {
+            keys: all.keys + it.keys,
+            bytes: all.bytes + it.bytes,
+        };
+        self.store.usages().into_iter().fold(Usage::default(), add)
     }
 }
 

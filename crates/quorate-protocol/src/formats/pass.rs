@@ -170,6 +170,8 @@ pub struct Page {
     pub ends_listing: bool,
     /// The listing has shown every wanted top before this place.
     pub cursor: Option<Cursor>,
+    /// The session has given the receipts of all that was accepted before this place.
+    pub receipted: Option<Cursor>,
     /// About how many tops it has yet to pass. No answer depends on that.
     pub remaining: u64,
     /// Whether receipts or reports were left for the next page.

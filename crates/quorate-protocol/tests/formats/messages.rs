@@ -221,6 +221,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
     let (id, root, top) = (KEY.id, batch().root(), write().rank());
     let page = Page {
         cursor: Some(Cursor { issuer: 18, position: 19 }),
+        receipted: Some(Cursor { issuer: 18, position: 20 }),
         receipts: vec![Receipt { namespace: NAMESPACE, root, accepted: Some(Bitmap::all(1)) }],
         entries: vec![Entries {
             namespace: NAMESPACE,

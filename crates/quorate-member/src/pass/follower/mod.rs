@@ -52,9 +52,16 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(least_ration: u64) -> Self {
         let (peers, lookups) = Default::default();
-        Self { peers, lookups, serial: 0, unlanded: (0, 0), wake: 0, pace: Pace::new(SHARE) }
+        Self {
+            peers,
+            lookups,
+            serial: 0,
+            unlanded: (0, 0),
+            wake: 0,
+            pace: Pace::new(SHARE, least_ration),
+        }
     }
 
     pub(super) fn connected(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId) {
@@ -259,6 +266,7 @@ impl Follower {
                     && (has_entries || entries == 0 && !page.ends_listing);
                 is_fit.then_some(())?;
                 self.pace.spend(cx.now, pace::of_probes(entries));
+                self.pace.charge(cx.now, node, entries as u64);
                 peer.read_page(cx, namespaces, member, (reports, page), (has_entries, is_fenced));
             }
             (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
@@ -338,19 +346,20 @@ impl Follower {
                 out.push(Output::Ask(node, request));
             }
             if peer.pipeline.has_room() {
-                self.wake = self.wake.min(self.idle_until(cx, &peer));
+                self.wake = self.wake.min(self.idle_until(cx, node, &peer));
             }
             self.peers.insert(node, peer);
         }
         self.wake = self.wake.min(self.lookups.next_expiry());
     }
 
-    fn idle_until(&self, cx: Context, peer: &Peer) -> Micros {
+    fn idle_until(&self, cx: Context, node: NodeId, peer: &Peer) -> Micros {
         let is_busy =
             !peer.missing.0.is_empty() || peer.listing.is_some() || !self.lookups.is_empty();
         let soon = if is_busy { cx.now + cx.view.settings.patience / 2 } else { Micros::MAX };
         let times =
-            [peer.ready_at, peer.pull_at, peer.listed_at.1, self.pace.ready(), soon].into_iter();
+            [peer.ready_at, peer.pull_at, peer.listed_at.1, self.pace.ready_for(node), soon]
+                .into_iter();
         times.filter(|at| *at > cx.now).min().unwrap_or(Micros::MAX)
     }
 
@@ -373,7 +382,7 @@ impl Follower {
         let has_leader = self.peers.values().any(leads);
         let turn = peer
             .listing_turn(cx, namespaces, member, has_leader)
-            .filter(|_| self.pace.ready() <= cx.now);
+            .filter(|_| self.pace.ready_for(cx.view.node_of(member)) <= cx.now);
         let is_due = peer.is_page_due(cx.now);
         // A peer that always has more still gets every other turn for lookups.
         if (is_due || turn == Some(true)) && !replace(&mut peer.has_pulled, true) {

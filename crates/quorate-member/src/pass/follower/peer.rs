@@ -13,6 +13,7 @@ use quorate_protocol::formats::pass::{MAX_REPORTS, Page, Receipt, Report, Reques
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::time::Micros;
+use quorate_protocol::wire::Cursor;
 
 /// How long a peer rests for each report or receipt, and for a page that has no entry. No liar can then fill the replica's time.
 const REST_PER_REPORT: Micros = 20;
@@ -38,8 +39,10 @@ pub(super) struct Peer {
     pub(super) listed_at: (Micros, Micros),
     /// Its receipts for batches that the replica lacks, and when the first came.
     pub(super) missing: (Vec<Receipt>, Micros),
-    /// The namespaces whose minimum ballots wait for those.
+    /// The namespaces whose minimum ballots and cursors wait for those.
     paged: Vec<Namespace>,
+    /// How far the receipts of its last page reach.
+    receipted: Option<Cursor>,
     pub(super) distrusted_until: Micros,
 }
 
@@ -126,6 +129,9 @@ impl Peer {
         if self.missing.0.is_empty() {
             self.missing.1 = cx.now;
         }
+        let named = receipts.chunk_by(|a, b| a.namespace == b.namespace);
+        self.paged.extend(named.map(|it| it[0].namespace));
+        self.receipted = page.receipted;
         self.missing.0.append(receipts);
         self.count_receipts(cx, namespaces, member);
         if let Some(listing) = self.listing.as_mut().filter(|_| has_entries) {
@@ -192,7 +198,7 @@ impl Peer {
         let waiting = BTreeSet::from_iter(self.missing.0.iter().map(|receipt| receipt.namespace));
         for namespace in self.paged.extract_if(.., |it| !waiting.contains(it)) {
             if let Some(pass) = namespaces.get_mut(&namespace) {
-                pass.session_mut(member).end_page();
+                pass.session_mut(member).end_page(self.receipted);
             }
         }
     }

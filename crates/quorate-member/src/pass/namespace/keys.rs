@@ -100,6 +100,7 @@ impl Pass {
         self.agenda.note_losers(id, None);
         // After a switch, hints hold back only the merge.
         let through = if view.has_switched() { Ballot::MAX } else { through };
+        self.has_waived_hints |= view.has_switched() || !view.is_usual();
         let was_vain = self.books.acceptor.staged_tops(&id) == 0;
         let blocks =
             |at: &usize| self.session(*at).hints.get(&id).is_some_and(|it| it.blocks_merge);
@@ -119,6 +120,7 @@ impl Pass {
         self.sources.iter_mut().for_each(|it| it.session.settle(id, current, through, false));
         self.unchecked.dismiss(&id, |_| true);
         self.agenda.note_losers(id, None);
+        self.has_waived_hints = true;
         if self.agenda.len() > view.settings.hints / 2 {
             self.has_forgotten_keys = true;
         } else {

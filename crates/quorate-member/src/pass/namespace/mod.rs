@@ -20,6 +20,7 @@ use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::head_start::HeadStarts;
 use quorate_protocol::formats::pass::{Evidence, Report, Stance};
 use quorate_protocol::incarnation::Condition;
+use quorate_protocol::map::NodeId;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::time::Micros;
 
@@ -42,6 +43,8 @@ pub(super) struct Pass {
     has_merged: bool,
     /// Whether it has [excused](Pass::excuse) keys that it no longer remembers.
     has_forgotten_keys: bool,
+    /// Whether it has dismissed hints that another merge would need, so that no cursor may outlast this one.
+    has_waived_hints: bool,
     moved_at: Micros,
     /// Whether its merge has stored a key that it needed, or compared one, since the last tick.
     has_gained: bool,
@@ -71,6 +74,7 @@ impl Pass {
             endorser: Endorser::default(),
             has_merged: false,
             has_forgotten_keys: false,
+            has_waived_hints: false,
             moved_at: cx.now,
             has_gained: false,
             unblamed_at: cx.now,
@@ -80,7 +84,7 @@ impl Pass {
             next_tick: 0,
             last_shown: None,
         };
-        pass.start_over(cx.view);
+        pass.start_over(cx.view, &[]);
         if is_empty {
             pass.comparison = Comparison::of_nothing();
         }
@@ -120,10 +124,21 @@ impl Pass {
         self.books.durable().condition == Condition::Voting
     }
 
-    /// Forgets all that peers have said, for a new group, incarnation or override. No lookup may be under way.
-    pub(super) fn start_over(&mut self, view: &View) {
-        self.sources = (0..view.size()).map(|_| Source::new(view.seed)).collect();
+    /// Forgets what peers have said, for a new group, incarnation or override. No lookup may be under way.
+    ///
+    /// It keeps the hints and cursors of the `former` members, who are in their old order. Their listings then show
+    /// only what an unbroken session would have.
+    pub(super) fn start_over(&mut self, view: &View, former: &[NodeId]) {
+        let new = (0..view.size()).map(|_| Source::new(view.seed)).collect();
+        let old = std::mem::replace(&mut self.sources, new);
         (self.receipts, self.agenda) = (Receipts::new(view.seed), Agenda::new(view.seed));
+        let has_all_hints = !std::mem::take(&mut self.has_waived_hints);
+        for (node, Source { session, .. }) in former.iter().zip(old).filter(|_| has_all_hints) {
+            if let Some(member) = view.member(*node) {
+                let hinted = self.sources[member].session.resume(session);
+                hinted.into_iter().for_each(|id| self.agenda.add(id, None));
+            }
+        }
         if self.unchecked.len() > 0 || self.has_forgotten_keys || self.comparison.is_scanning() {
             self.forget_comparison();
         }
@@ -143,9 +158,9 @@ impl Pass {
     }
 
     /// Starts over under a new map. A member that goes on voting still awaits its recent batches' votes.
-    pub(super) fn regroup(&mut self, view: &View, was_among_voters: bool) {
+    pub(super) fn regroup(&mut self, view: &View, former: &[NodeId], was_among_voters: bool) {
         let mut receipts = std::mem::replace(&mut self.receipts, Receipts::new(view.seed));
-        self.start_over(view);
+        self.start_over(view, former);
         if was_among_voters && view.is_among_voters() && !self.books.is_merging() {
             receipts.regroup(view);
             self.receipts = receipts;
@@ -158,8 +173,8 @@ impl Pass {
     }
 
     /// A member has a new incarnation, so nothing that it has said counts.
-    pub(super) fn supersede(&mut self, view: &View, member: usize) {
-        self.sources[member] = Source::new(view.seed);
+    pub(super) fn supersede(&mut self, member: usize) {
+        self.sources[member].supersede();
         self.receipts.forget(member);
         self.sources.iter_mut().for_each(|source| source.session.unfence());
     }

@@ -15,7 +15,7 @@ use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::storage::writes::{Change, Entry, Listing, WriteStore};
-use quorate_protocol::storage::{Damaged, Position};
+use quorate_protocol::storage::{Damaged, Position, Usage};
 
 use crate::samples::writer;
 
@@ -167,6 +167,10 @@ impl Host for Disk {
 
     fn feed_end(&self) -> Position {
         self.end
+    }
+
+    fn usage(&self) -> Usage {
+        Usage { keys: self.index.len() as u64, bytes: 0 }
     }
 
     fn store(&self) -> &dyn WriteStore {

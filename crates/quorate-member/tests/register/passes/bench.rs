@@ -44,8 +44,12 @@ pub struct Puppet {
     /// Whether its listings have its tops, and whether they end.
     pub lists: bool,
     pub ends_listings: bool,
+    /// Whether every page of them has its tops again.
+    pub repeats: bool,
     /// Where they say that they have got to. One that begins there names nothing.
     pub cursor: Option<Cursor>,
+    /// How far its pages say that their receipts reach.
+    pub receipted: Option<Cursor>,
     /// They show no lower bound.
     pub least_bound: Ballot,
     /// Whether it has stayed through a switch, and knows none of its accepts to be older.
@@ -83,8 +87,9 @@ impl Puppet {
                     })
                     .or(self.listing);
                 let mut page = Page { receipts: take(&mut self.receipts), ..Page::default() };
+                page.receipted = self.receipted;
                 if let Some((least, is_due)) = self.listing.as_mut().filter(|_| entries > 0) {
-                    let is_due = take(is_due);
+                    let is_due = take(is_due) || self.repeats;
                     let tops = self.tops.iter().map(|(id, (write, _))| (*id, write.rank()));
                     for (id, Rank { ballot, fingerprint }) in
                         tops.filter(|it| is_due && it.1.ballot >= *least)
@@ -229,7 +234,9 @@ impl Bench {
             batches: Vec::new(),
             lists: true,
             ends_listings: true,
+            repeats: false,
             cursor: None,
+            receipted: None,
             least_bound: Ballot::ZERO,
             has_new_accepts: false,
             answers_absent: false,

@@ -141,6 +141,23 @@ fn a_minimum_ballot_follows_all_earlier_receipts() {
 }
 
 #[test]
+fn a_page_names_no_place_past_its_receipts() {
+    let mut bench = feeding(Settings { page: 1, ..quick() }, true);
+    (10..15).for_each(|it| bench.send(&batch([write(key(it), it.into(), &[], b"v")])));
+    bench.run();
+    assert_eq!(pull(&mut bench, false, false).1.receipted, None);
+    // The store shows this one before it has landed.
+    bench.has_disk = false;
+    bench.send(&batch([write(key(20), 20, &[], b"v")]));
+    bench.step();
+    bench.member.write_commit();
+    let from = pull(&mut bench, false, false).1.receipted;
+    let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from }];
+    let reply = bench.ask(Request::Pull { again: Vec::new(), list, entries: 9 });
+    assert!(matches!(reply.body, Body::Page(page) if names(&page).eq([20])));
+}
+
+#[test]
 fn a_follower_that_falls_too_far_behind_loses_its_session() {
     let mut bench = feeding(Settings { unsent_receipts: 3, ..quick() }, true);
     (10..14).for_each(|it| bench.send(&batch([write(key(it), it.into(), &[], b"v")])));
@@ -183,19 +200,38 @@ fn a_member_that_serves_clients_gives_its_followers_a_seventh_of_its_time() {
     assert!((30_000..37_000).contains(&served(true)));
 }
 
+/// Each of its merges has a new incarnation and a new session, and looks up 500 keys.
 #[test]
 fn a_follower_that_keeps_starting_again_waits_while_there_are_clients() {
-    let mut bench = feeding(quick(), true);
-    let opens = |bench: &mut Bench, has_clients: bool| {
-        if has_clients {
-            bench.member.passes.note_clients(bench.now, 0);
+    let mut bench = feeding(Settings { least_ration: 10_000, ..quick() }, true);
+    let mut number = 1;
+    let mut merges_in_a_second = |bench: &mut Bench, has_clients: bool| {
+        let (end, mut merges) = (bench.now + SECOND, 0);
+        while bench.now < end {
+            if has_clients {
+                bench.member.passes.note_clients(bench.now, 0);
+            }
+            (number, merges) = (number + 1, merges + 1);
+            bench.member.passes.learn_incarnation(NodeId(1), number);
+            bench.member.passes.follower_left(NodeId(1));
+            bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+            let (ids, expected) = (vec![key(1).id; 500], Some(vec![run_digest(&[]); 16]));
+            bench.ask(Request::Lookup {
+                namespace: NAMESPACE,
+                ids,
+                expected,
+                is_for_old_group: false,
+            });
+            let before = bench.now;
+            pull(bench, false, false);
+            assert_eq!(bench.now, before + MILLISECOND, "receipts never wait");
         }
-        bench.ask(Request::Open(SlotSet::from_fn(|_| true))).body != Body::Closed
+        merges
     };
-    assert_eq!((0..20).filter(|_| opens(&mut bench, true)).count(), 8);
-    bench.run_for(4 * SECOND);
-    assert_eq!((0..20).filter(|_| opens(&mut bench, false)).count(), 20);
-    assert_eq!((0..20).filter(|_| opens(&mut bench, true)).count(), 1);
+    // The ration covers 20, and 20 come back in each second.
+    assert!((39..=42).contains(&merges_in_a_second(&mut bench, true)));
+    assert!((19..=21).contains(&merges_in_a_second(&mut bench, true)));
+    assert!(merges_in_a_second(&mut bench, false) > 250);
 }
 
 fn accept(bench: &mut Bench, names: [u8; 2], counter: u64) {

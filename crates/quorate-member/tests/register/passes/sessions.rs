@@ -1,14 +1,17 @@
 //! What a follower keeps from one session to the next, and what a merge does with live writes and with liars.
 
-use quorate_member::pass::Settings;
+use quorate_member::pass::{Phase, Settings};
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State::{Accepted, Final};
-use quorate_protocol::incarnation::Condition::{Lost, Unproven};
+use quorate_protocol::formats::pass::Request;
+use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
+use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Cursor;
 
 use super::bench::{Bench, PEERS, is_lookup, put, rank};
+use super::merges::{enter, merging};
 use super::quick;
 use crate::samples::*;
 
@@ -40,6 +43,111 @@ fn a_listing_goes_back_for_the_hints_that_it_has_shed() {
     bench.seal(PEERS, 20);
     bench.run_for(5 * SECOND);
     assert_eq!((bench.watermark(), bench.member.disk.tops().count()), (ballot(20), 5));
+}
+
+/// Where the last listing of a peer began.
+fn listed_from(bench: &mut Bench, peer: usize) -> Option<Cursor> {
+    let wanted = |it: &Request| {
+        if let Request::Pull { list, .. } = it { list.first().copied() } else { None }
+    };
+    bench.peer(peer).requests.iter().rev().find_map(wanted).unwrap().from
+}
+
+/// The member hears of a later incarnation of itself, and merges with no restart.
+fn merge_again(bench: &mut Bench, number: u32) {
+    bench.member.passes.begin_merge(Lost, number, false);
+    bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(0), number)]));
+    bench.run();
+}
+
+#[test]
+fn a_listing_goes_on_from_the_last_receipts_of_a_voter() {
+    let mut bench = merging(Lost, [Voting, Unproven, Voting]);
+    bench.silence(3);
+    bench.each(PEERS, |peer| peer.receipted = CURSOR);
+    bench.run();
+    enter(&mut bench, 2, Phase::Serving);
+    assert_eq!([1, 2].map(|peer| listed_from(&mut bench, peer)), [CURSOR, None]);
+}
+
+#[test]
+fn a_new_incarnation_of_either_side_lists_nothing_twice() {
+    let mut bench = Bench::new();
+    bench.each(PEERS, |peer| peer.receipted = CURSOR);
+    bench.run();
+    bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(1), 7)]));
+    bench.run();
+    assert_eq!([1, 2].map(|peer| listed_from(&mut bench, peer)), [CURSOR, None]);
+    merge_again(&mut bench, 9);
+    assert_eq!((listed_from(&mut bench, 2), bench.member.votes()), (CURSOR, true));
+}
+
+#[test]
+fn no_cursor_outlasts_a_merge_under_an_override() {
+    for is_declared in [false, true] {
+        let mut bench = merging(Lost, [Voting; 3]);
+        bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+        bench.each(PEERS, |peer| peer.receipted = CURSOR);
+        let declared = Remedy::Declare(vec![NodeId(3)]);
+        assert!(!is_declared || bench.member.passes.apply_override(&declared));
+        bench.run();
+        merge_again(&mut bench, 9);
+        assert_eq!(listed_from(&mut bench, 1), CURSOR.filter(|_| !is_declared));
+    }
+}
+
+#[test]
+fn a_receipt_whose_batch_is_gone_holds_the_cursor_back() {
+    let mut bench = Bench::new();
+    bench.run();
+    bench.peer(1).give_receipt(&put(10), None);
+    (bench.peer(1).receipted, bench.peer(1).requests) = (CURSOR, Vec::new());
+    bench.run();
+    assert_eq!(listed_from(&mut bench, 1), None);
+}
+
+/// Peer 2 hides a saved write, so only one receipt shows it.
+#[test]
+fn the_merge_at_a_switch_waits_for_the_writes_that_receipts_have_shown() {
+    let mut bench = Bench::with(4, quick());
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(20));
+    bench.run();
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.peer(1).give_receipt(&put(10), None);
+    (bench.peer(1).batches, bench.peer(1).receipted) = (vec![put(10)], CURSOR);
+    bench.peer(1).gives_writes = false;
+    bench.run();
+    enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+    assert!(listed_from(&mut bench, 1) == CURSOR && bench.member.passes.is_merging());
+    bench.peer(1).gives_writes = true;
+    bench.run();
+    assert!(bench.top().0 == rank(&put(10)) && !bench.member.passes.is_merging());
+
+    enter(&mut bench, 3, Phase::Switched { staying: Vec::new() });
+    assert_eq!(listed_from(&mut bench, 1), None);
+}
+
+#[test]
+fn a_peer_that_lists_for_ever_is_held_to_its_ration_while_there_are_clients() {
+    let listed = |has_clients: bool| {
+        let mut bench = Bench::with(0, Settings { least_ration: 1000, ..quick() });
+        let held = batch((0..60).map(|it| write(key(it), 5, &[], b"v")));
+        (0..60).for_each(|at| bench.member.disk.store(Held::Batched(held.clone(), at), Final));
+        bench.peer(1).hold(&held, Final);
+        (bench.peer(1).ends_listings, bench.peer(1).repeats) = (false, true);
+        bench.raise_ceiling(ballot(6));
+        for _ in 0..2000 {
+            if has_clients {
+                bench.member.passes.note_clients(bench.now, 0);
+            }
+            bench.step();
+        }
+        let is_listing = |it: &&Request| matches!(it, Request::Pull { entries: 1.., .. });
+        120 * bench.peer(1).requests.iter().filter(is_listing).count()
+    };
+    assert!(listed(false) > 100_000);
+    assert!((20_000..23_000).contains(&listed(true)));
 }
 
 #[test]
