@@ -4,3 +4,41 @@
 
 On forty servers at four providers, with sixteen gateways, where does the time of the brief's peak go, and what gives way first when the load grows?
 One machine can't say. Its processes share cores and a disk, its packets are nearly free, and two gateways make fuller batches than sixteen. The smallest set that can is forty two-core servers and sixteen four-core gateway machines.
+
+## Method
+
+[bench/full-size](../bench/full-size) ran on 56 shared virtual AMD EPYC machines, 2 ms apart. There were four groups with three `mixed` liars each, TLS and fsync. The peak is 240,000 calls of the wallet mix a second at Zipf 0.99, and 2,000 payments, on 26,000 unpipelined connections in an open loop.
+**The store held 20 million keys, a hundredth of the brief's,** all in memory. Two billion need several hundred of these machines for their disks alone.
+
+The machines' packets go through tunnels that run on their own cores, so sending costs far more than on a real network. Their hosts also took up to two thirds of a machine's time, and a different machine's in each phase.
+Each row is one run. Each machine checked its own callers' history and books, and no answer was wrong.
+
+[bench/time_split.py](../bench/time_split.py) reads the kernel's counters each second, and looks twenty times a second at what each thread waits for. *Computing* is Quorate's and the callers' user time. *Sending* is their system time, which includes file writes, and the tunnels. *Disk* is idle time with a disk request open.
+*Stolen* is what the host took. *Idle* threads waited for messages, or for a thread that did.
+
+The limits come from a throwaway program that does only the TLS, hashing, sealing, signing and fsyncs of the fault-free path, in full batches and on faster cores: 20.4 µs of the replicas' time for a write, 40 µs in all for an unpipelined call, and 135 for a five-key transfer, which stands in for a payment. A get needs one round trip of 2.5 ms, a put two, and a payment three.
+
+## Before the speed work: 09ab3499
+
+Three figures with slashes are the median machine's, the 90th percentile and the last. The shares of time are computing, sending, disk, stolen and idle, in percent, up to the 90th percentile.
+
+| Phase | It took | The limit | Servers' time | Gateway machines' time | Why the last were last |
+|---|---|---|---|---|---|
+| Write 20 million keys, with the library | 78/98/105 s | 5 s of the servers' 80 cores, or 24 s with the tunnels' measured CPU | 25, 31, 2, 9, 33 | 10, 14, 0, 14, 61 | Slower machines: the last two lost 50% and 43% to their hosts |
+| Open 21,000 accounts | 3.2/4.7/5.3 s | 0.1 s, for eleven turns of 128 callers on each machine | 12, 28, 3, 14, 42 | 10, 19, 0, 13, 56 | The same two |
+| A quarter of the peak | Get: p50 16 ms, p99 75. Put: 31, 180. Payment: 98, 348. No error. 37 cores | 2.5, 5 and 7.5 ms. 2.5 cores | 15, 37, 3, 11, 32 | 16, 34, 0, 12, 36 | A get's p99 was 59/100/118 ms, worst where the host took 38%. Hot puts waited for their homes: p50 116 ms |
+| The peak's payments alone | p50 154 ms, and 901 to hot merchants. **8% failed.** 20 cores | 7.5 ms. 0.3 cores | 10, 23, 3, 8, 55 | 6, 13, 0, 8, 72 | More work: the busiest home's client thread ran for 86% of the time, and the mean gateway's for 20% |
+| The peak's calls alone, on uniform keys | Get: p50 22/762/831 ms. **5% failed.** 50 cores | 2.5 ms. 9.6 cores | 16, 36, 3, 13, 30 | 22, 35, 0, 9, 33 | A slower machine: one server lost 66%, and the five gateways at its provider were the five slow ones |
+| The peak | Get: p50 56/4,162/5,800 ms. **14% of the calls and 43% of the payments failed.** 51 cores | 2.5 ms. 9.9 cores | 17, 34, 3, 12, 34 | 26, 38, 0, 12, 24 | More work at the four homes, and three machines that lost 28 to 39% |
+| Twice and three times the peak | 306,000 and 353,000 calls a second were served, and 628 and 396 payments | | 17, 31, 3, 10, 37 | 31, 41, 0, 8, 20 | The mean gateway's client thread ran or waited for a core 95% of the time |
+| 40% of the peak for 100 s, with a provider cut off for 45 | 3.5% of the calls and 48% of the payments failed, as many before the cut as during it | | 13, 30, 3, 11, 41 | 20, 33, 0, 8, 39 | The same slow server, at the provider of all four homes |
+
+"Failed" includes calls that were never sent, since all of their machine's connections were waiting. Cores are those of Quorate and its callers, without the tunnels.
+
+### What that says
+
+- **Machines were busy, with fixed costs.** The replicas took 20 cores at a quarter of the peak, and 23 at all of it. A gateway's client thread ran for 57% and 64% of the time. One gateway's signed batches held 1.5 writes, and 7. So at this size the cost is in batches, packets and wake-ups, and the cure is fewer of them.
+  The eight-core benchmark hides this, since its two gateways and one group put 200 writes in a batch.
+- **The bottleneck is one thread in each gateway,** and first in the homes, while the servers are a third idle. Connection threads, callers and the tunnel compete with it for four cores.
+- **The tail is slow machines.** A quorum should hide one slow server in ten. Here it slowed every gateway that prefers its provider.
+- **Disks are not in the way.** They were busy for 9 to 27% of the time.
