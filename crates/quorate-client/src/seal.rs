@@ -1,6 +1,6 @@
 //! Hides names and values from the servers.
 
-mod xaes;
+pub(crate) mod xaes;
 
 use std::collections::BTreeMap;
 

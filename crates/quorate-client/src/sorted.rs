@@ -70,7 +70,8 @@ pub struct Table<T> {
 }
 
 impl<T: Value> Table<T> {
-    fn slot(&self, slot: usize) -> io::Result<Vec<(Id, T)>> {
+    /// The rows of one slot, in order.
+    pub fn slot(&self, slot: usize) -> io::Result<Vec<(Id, T)>> {
         self.slots[slot].map_or(Ok(Vec::new()), |it| borsh::from_slice(&self.spool.read(it)?))
     }
 

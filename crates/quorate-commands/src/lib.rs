@@ -46,7 +46,7 @@ pub use cell::{Cell, Value, convert};
 pub use command::{Command, Effect, Gather, Invocation, Keys, Spec, check_keys, parse};
 pub use data::{Data, Unstorable, is_sound};
 pub use expiry::{Expiry, Guard, too_distant};
-pub use list::{Anchor, Edition, List, PageId, Pages};
+pub use list::{Anchor, Edition, List, PageId, Pages, Shape};
 pub use members::cursor;
 pub use pattern::Pattern;
 pub use pops::Wait;

@@ -18,10 +18,15 @@ use crate::{Content, Error};
 /// Where a page is in the spool, or with no page a head.
 type Kept = Option<(Option<PageId>, Place)>;
 
+/// Sorts by slot, with the heads after the pages.
+pub(super) fn order(slot: u32, is_head: bool, count: u64) -> Id {
+    Id((u128::from(slot) << 65 | u128::from(is_head) << 64 | u128::from(count)).to_be_bytes())
+}
+
 /// Keeps them in encrypted temporary files.
 pub struct LongLists {
     spool: Arc<Spool>,
-    /// Sorts by slot, with the heads after the pages. It is taken once all have come.
+    /// It is taken once all have come.
     roll: Option<Roll<Kept>>,
     count: u64,
     sorted: Option<Merge<Kept>>,
@@ -52,9 +57,10 @@ impl LongLists {
             },
         };
         self.count += 1;
-        let order =
-            u128::from(slot) << 65 | u128::from(page.is_none()) << 64 | u128::from(self.count);
-        let kept = (Id(order.to_be_bytes()), Some((page, self.unshared_spool().push(bytes)?)));
+        let kept = (
+            order(slot, page.is_none(), self.count),
+            Some((page, self.unshared_spool().push(bytes)?)),
+        );
         self.roll.as_mut().expect("no list has been asked for").add([kept]).map(|()| None)
     }
 

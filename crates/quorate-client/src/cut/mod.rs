@@ -13,6 +13,7 @@ mod feeds;
 mod floor;
 mod gets;
 mod increment;
+mod index;
 mod lists;
 mod overlay;
 mod record;
@@ -31,6 +32,7 @@ use quorate_protocol::record::Id;
 
 use self::gets::Gets;
 pub use self::increment::{Increment, Mark};
+pub use self::index::{Digest, IndexKey, ListCheck, Summary};
 pub use self::lists::LongLists;
 pub use self::overlay::Overlay;
 pub use self::record::Record;

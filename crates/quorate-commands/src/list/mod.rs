@@ -8,6 +8,7 @@ mod anchor;
 mod edition;
 mod format;
 mod pages;
+mod shape;
 mod spill;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ pub use self::edition::Edition;
 use self::format::Run;
 use self::pages::Piece;
 pub use self::pages::{PageId, Pages};
+pub use self::shape::Shape;
 use crate::Reply;
 use crate::collection::{Collection, TooLarge};
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_engine::envelope::Kind;
 
-use super::{Edition, List, Part, directed, overlap};
+use super::{Edition, List, Part, Shape, directed, overlap};
 use crate::Reply;
 use crate::collection::Collection;
 
@@ -250,6 +250,11 @@ impl Piece<'_> {
         if let Source::Page(page, (bytes, _), _) = self.source { Some((page, bytes)) } else { None }
     }
 
+    pub(super) fn need(&self) -> Option<(PageId, Shape)> {
+        let Source::Page(page, _, edition) = self.source else { return None };
+        Some((page, Shape { edition, elements: self.offsets.end }))
+    }
+
     fn bytes(&self) -> usize {
         self.page().map_or(0, |(_, bytes)| bytes)
     }
@@ -280,15 +285,17 @@ impl Piece<'_> {
     ) -> Result<T, Reply> {
         match self.source {
             Source::Inline(inline) => visit(inline, self.offsets.clone()),
-            Source::Page(page, _, latest) => {
+            Source::Page(..) => {
+                let (page, need) = self.need().expect("it is paged");
                 let held = pages.state().and_then(|mut state| {
                     state.walked += state.reach(page);
                     state.held.get(&page).cloned()
                 });
                 let held = held.ok_or_else(Reply::lacks_pages)?;
-                let own = held.filter(|(edition, _)| *edition <= latest).map(|it| it.1);
-                let sound = own.filter(|page| self.offsets.end <= page.len());
-                visit(&*sound.ok_or_else(Reply::damaged)?, self.offsets.clone())
+                let sound = held.filter(|(edition, page)| {
+                    Shape { edition: *edition, elements: page.len() }.serves(need)
+                });
+                visit(&sound.ok_or_else(Reply::damaged)?.1, self.offsets.clone())
             }
         }
     }

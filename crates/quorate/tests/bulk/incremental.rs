@@ -1,7 +1,10 @@
 //! Backups that store only what has changed since another.
 
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
+
+use quorate_client::Client;
 
 use super::*;
 
@@ -71,6 +74,94 @@ fn each_backup_of_a_chain_restores_alone_to_its_own_state() {
         assert!(restored(&old, &new, here, &name) == *expected, "{name}");
         let export = succeeds(quorate(&new, here, "export -"));
         assert_eq!(export.contains("expires_at_us"), (1..4).contains(&number), "{name}");
+        fs::remove_dir_all(here.join(name)).unwrap();
+    }
+}
+
+fn set_grace(cluster: &mut TestCluster, seconds: u64) {
+    for server in &mut cluster.servers {
+        server.config.tuning.grace_seconds = seconds;
+        server.start(|replica| replica);
+    }
+    cluster.wait_until_voting();
+}
+
+/// Waits until the servers can no longer list the changes since a backup.
+fn outlast(cluster: &mut TestCluster, here: &Path, base: &str) {
+    set_grace(cluster, 1);
+    let began = Instant::now();
+    while !succeeds(backup(cluster, here, &format!("probe --base {base}"))).contains("every key") {
+        fs::remove_dir_all(here.join("probe")).unwrap();
+        assert!(began.elapsed() < 4 * cluster::PATIENCE, "no delete is ever dropped");
+        cluster.client().delete("tick").wait().unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    fs::remove_dir_all(here.join("probe")).unwrap();
+    set_grace(cluster, 3600);
+}
+
+/// Runs `action` while some of the keys that [`fill`] has put hold another value.
+fn while_changed(client: &Client, numbers: Range<usize>, action: impl FnOnce()) {
+    let put_all = |value: fn(usize) -> String| {
+        let puts =
+            Vec::from_iter(numbers.clone().map(|n| client.put(format!("user/{n}"), value(n))));
+        puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    };
+    put_all(|_| "brief".into());
+    action();
+    put_all(|n| format!("balance {n}"));
+}
+
+/// Links those files of `from` that `to` lacks, and whose names contain `word`.
+fn add_files(from: &Path, to: &Path, word: &str) {
+    fs::create_dir_all(to).unwrap();
+    for file in files(from, "") {
+        let name = file.file_name().unwrap().to_str().unwrap();
+        if name.contains(word) && !to.join(name).exists() {
+            fs::hard_link(&file, to.join(name)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_base_that_is_older_than_the_grace_still_has_the_unchanged_keys() {
+    let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
+    let (first, here, client) = (fill(&old), new.dir.path(), old.client());
+    succeeds(quorate(&old, here, "backup-key key"));
+    succeeds(backup(&old, here, "0 --shard 1/2"));
+    add_files(&here.join("0"), &here.join("late"), "");
+    succeeds(backup(&old, here, "0 --shard 2/2"));
+    let full =
+        files(&here.join("0"), "part-").iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
+    // A second process copies the same slots after that point, while some keys have other values.
+    while_changed(&client, 200..400, || _ = succeeds(backup(&old, here, "late --shard 2/2")));
+    settled_backup(&old, here, "settled");
+
+    client.put("user/1", "changed").wait().unwrap();
+    client.put("user/4", "balance 4").wait().unwrap();
+    client.put("created", "new").wait().unwrap();
+    client.delete("user/2").wait().unwrap();
+    futures_executor::block_on(client.expire("user/3", Some(Duration::from_secs(3600)))).unwrap();
+    let second = contents(&old);
+    outlast(&mut old, here, "0");
+    // Each shard goes on with what the other has left, and a key goes back after it was compared.
+    while_changed(&client, 100..120, || _ = succeeds(backup(&old, here, "1 --base 0 --shard 1/2")));
+    fails(quorate(&old, here, "check-backup 1 --identity key"), "not a finished backup");
+    add_files(&here.join("late"), &here.join("1"), "-0000000000-");
+    succeeds(backup(&old, here, "1 --base 0 --shard 2/2"));
+    assert!(own_bytes(&here.join("1")) < full / 50);
+
+    // Both go back to values that the first backup's parts still have.
+    client.put("user/1", "balance 1").wait().unwrap();
+    client.put("user/2", "balance 2").wait().unwrap();
+    client.delete("created").wait().unwrap();
+    outlast(&mut old, here, "1");
+    assert!(succeeds(backup(&old, here, "2 --base 1")).contains("Comparing every key"));
+    assert!(own_bytes(&here.join("2")) < full / 50);
+    for (name, expected) in [("0", &first), ("1", &second), ("2", &first)] {
+        assert!(restored(&old, &new, here, name) == *expected, "{name}");
+        let export = succeeds(quorate(&new, here, "export -"));
+        assert_eq!(export.contains("expires_at_us"), name != "0", "{name}");
         fs::remove_dir_all(here.join(name)).unwrap();
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorate_client::collections::{self, Data, List};
 
 use super::incremental::{own_bytes, settled_backup};
+use super::points::{follow, next_point, with_a_key};
 use super::*;
 
 /// It takes over 17 MB.
@@ -120,19 +121,49 @@ fn a_conditional_put_of_a_list_is_refused_only_for_what_the_key_holds() {
     assert!(client.get_whole("k").wait().unwrap().0 == Some(list));
 }
 
-#[test]
-fn a_list_that_lacks_a_page_fails_a_check_and_a_restore_before_it_writes() {
-    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
-    let (client, here) = (old.client(), new.dir.path());
-    let list = Data::List(vec![vec![1; 10_000]; 50]).encode().unwrap();
-    client.put_whole("list", list).wait().unwrap();
+/// Stores a long list, and gives the name of one of its pages.
+fn list_with_a_page(cluster: &TestCluster) -> Vec<u8> {
+    let (client, list) = (cluster.client(), Data::List(vec![vec![1; 10_000]; 50]));
+    client.put_whole("list", list.encode().unwrap()).wait().unwrap();
+    client.put("sound", "1").wait().unwrap();
     let mut scan = client.scan().with_hidden_keys();
     let mut entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
-    let page = entries.find(|it| it.name != b"list" && it.value.len() >= 10_000);
-    client.delete(page.unwrap().name).wait().unwrap();
-    client.put("sound", "1").wait().unwrap();
+    entries.find(|it| it.name != b"list" && it.value.len() >= 10_000).unwrap().name
+}
+
+#[test]
+fn a_backup_notices_a_list_whose_page_is_lost_or_damaged() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let (page, client, here) = (list_with_a_page(&old), old.client(), new.dir.path());
     succeeds(quorate(&old, here, "backup-key key"));
-    succeeds(quorate(&old, here, "backup b --recipient key.pub"));
+    // The list's head does not change, and so is not read again.
+    settled_backup(&old, here, "base");
+    let spoilers: [&dyn Fn(); 2] = [&|| _ = client.put(&page, "rubbish").wait().unwrap(), &|| {
+        _ = client.delete(&page).wait().unwrap()
+    }];
+    for (spoil, options) in spoilers.iter().flat_map(|it| [(it, ""), (it, " --base base")]) {
+        spoil();
+        let line = format!("backup b --recipient key.pub{options}");
+        fails(quorate(&old, here, &line), "a long list is damaged");
+        fails(quorate(&old, here, "check-backup b --identity key"), "not a finished backup");
+        let said = succeeds(quorate(&old, here, &(line + " --skip-unreadable")));
+        assert!(said.contains("Left out 1 unreadable record"), "{said}");
+        delete_all(&new);
+        succeeds(quorate(&new, here, &format!("restore b --identity key{}", signer(&old))));
+        assert_eq!(contents(&new), [(b"sound".into(), b"1".into())].into());
+        fs::remove_dir_all(here.join("b")).unwrap();
+    }
+}
+
+#[test]
+fn a_list_that_lacks_a_page_fails_a_check_and_a_restore_before_it_writes() {
+    let (old, new) = (with_a_key(1), TestCluster::start(1));
+    let (page, here) = (list_with_a_page(&old), old.dir.path());
+    let mut backup = follow(&old, "");
+    next_point(&old, &mut backup);
+    old.client().delete(page).wait().unwrap();
+    backup.until(|| !quorate(&old, here, "check-backup b --identity key").status.success());
+    drop(backup);
     for verb in ["check-backup", "restore"] {
         let line = format!("{verb} b --identity key{}", signer(&old));
         fails(quorate(&new, here, &line), "--skip-unreadable");

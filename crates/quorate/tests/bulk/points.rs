@@ -43,12 +43,12 @@ impl Drop for Running {
     }
 }
 
-fn follow(cluster: &TestCluster, options: &str) -> Running {
+pub fn follow(cluster: &TestCluster, options: &str) -> Running {
     let line = format!("backup b --recipient key.pub --follow --every 500ms{options}");
     Running::start(cluster, cluster.dir.path(), &line)
 }
 
-fn with_a_key(groups: usize) -> TestCluster {
+pub fn with_a_key(groups: usize) -> TestCluster {
     let cluster = TestCluster::start(groups);
     succeeds(quorate(&cluster, cluster.dir.path(), "backup-key key"));
     cluster
@@ -64,7 +64,7 @@ fn points(cluster: &TestCluster) -> Vec<(String, u64)> {
 
 /// Waits for a point that has all that has been saved, and gives its time.
 #[track_caller]
-fn next_point(cluster: &TestCluster, backup: &mut Running) -> String {
+pub fn next_point(cluster: &TestCluster, backup: &mut Running) -> String {
     let (now, mut next) = (Now::read().wall, None);
     backup.until(|| {
         next = points(cluster).into_iter().find(|it| it.1 >= now);
@@ -169,7 +169,8 @@ impl Drop for Stopping<'_> {
 }
 
 fn snapshot_of(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let all = ["step-", "range-", "part-"].into_iter().flat_map(|kind| files(directory, kind));
+    let all =
+        ["step-", "range-", "part-", "index-"].into_iter().flat_map(|kind| files(directory, kind));
     all.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
 }
 

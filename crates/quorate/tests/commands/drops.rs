@@ -113,7 +113,7 @@ fn an_incremental_backup_lacks_the_keys_that_were_dropped_since_its_base() {
     dev.run("backup first --recipient key.pub").ok();
     drop_every_other(&dev, &client);
     let second = dev.run("backup second --base first --recipient key.pub");
-    assert!(!second.stderr.contains("shares the rest"), "{}", second.stderr);
+    assert!(second.stderr.contains("Comparing every key"), "{}", second.stderr);
     second.ok();
     put_all(&client);
     dev.run("restore second --identity key --overwrite").ok();

@@ -83,7 +83,7 @@ impl Opening {
             let at = self.at.unwrap_or(Micros::MAX);
             let point = self.with_points((&folder, &identity), global, |points| points.find(at))?;
             let changes =
-                point.changes.iter().flat_map(|it| parts::records(&folder, &identity, it));
+                point.parts.changes.iter().flat_map(|it| parts::records(&folder, &identity, it));
             let overlay = Overlay::new(&scratch, changes)?;
             let Point { origin, time, step, .. } = point;
             (
@@ -222,8 +222,9 @@ impl Archive {
         overlay: &Overlay,
         mut visit: impl FnMut(Whole, f64) -> Result<()>,
     ) -> Result<u64> {
-        let (total, done) = (point.ranges.iter().map(|it| it.0.length).sum::<u64>(), Cell::new(0));
-        let ranges = point.ranges.iter().flat_map(|(part, slots)| {
+        let (total, done) =
+            (point.parts.ranges.iter().map(|it| it.0.length).sum::<u64>(), Cell::new(0));
+        let ranges = point.parts.ranges.iter().flat_map(|(part, slots)| {
             done.update(|done| done + part.length);
             let records = parts::records(&self.folder, &self.identity, part);
             records.filter(|it| it.as_ref().map_or(true, |(id, _)| slots.contains(slot(id))))

@@ -3,16 +3,18 @@
 //! They need no lock. No file replaces another, so only one of them can write each step. A file counts only if this
 //! credential has signed it, or whoever can write there could leave files for it to sign.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use quorate_client::Id;
+use quorate_client::cut::{IndexKey, Summary};
 use quorate_client::keys::Access;
 use quorate_protocol::map::{SLOTS, SlotSet};
 use quorate_protocol::time::Micros;
 
 use super::folder::Folder;
-use super::format::{Body, File, Hash, Link, Name, Origin, Range, Records, Step, hash};
-use super::parts::{PartWriter, read_hashed};
+use super::format::{Body, File, Hash, Link, Name, Origin, Part, Range, Records, Step, hash};
+use super::parts::{PartWriter, read_hashed, summaries};
 
 /// What a step is taken to cost a restore, besides its parts.
 const STEP_BYTES: u64 = 4096;
@@ -22,6 +24,7 @@ pub(super) struct Directory<'a> {
     access: &'a Access,
     recipient: &'a age::pq::Recipient,
     origin: Origin,
+    index_key: IndexKey,
 }
 
 /// What a survey needs of an older step.
@@ -30,6 +33,7 @@ struct Outline {
     previous: Option<Hash>,
     time: Micros,
     changes: Records,
+    patched: Vec<Link>,
 }
 
 /// The files that have been read already. One that is damaged or another's has no entry in its option.
@@ -44,20 +48,47 @@ pub(super) struct Survey {
     pub(super) last: File<Step>,
     /// The ranges from which every later step is whole. The newest are first, and each adds a slot.
     pub(super) ranges: Vec<(Link, Range)>,
+    /// The same for the patches, if the last step awaits them.
+    pub(super) patches: Vec<Range>,
     /// What the steps since the oldest of those take, and that step's time.
     pub(super) changed_bytes: u64,
     pub(super) base_time: Micros,
 }
 
+fn slots_of<'a>(ranges: impl IntoIterator<Item = &'a Range>) -> SlotSet {
+    ranges.into_iter().fold(SlotSet::from_fn(|_| false), |all, range| all.union(&range.slots))
+}
+
 impl Survey {
     /// The slots that have a range from this step on.
     pub(super) fn copied_from(&self, step: u64) -> SlotSet {
-        let ranges = self.ranges.iter().filter(|(link, _)| link.step >= step);
-        ranges.fold(SlotSet::from_fn(|_| false), |all, (_, range)| all.union(&range.slots))
+        slots_of(self.ranges.iter().filter(|(link, _)| link.step >= step).map(|it| &it.1))
     }
 
-    pub(super) fn is_covered(&self) -> bool {
+    pub(super) fn has_all_ranges(&self) -> bool {
         self.copied_from(0).count() == SLOTS
+    }
+
+    /// The slots that need no range or patch after the last step.
+    pub(super) fn done(&self) -> SlotSet {
+        match self.last.body.is_patched() {
+            true => slots_of(&self.patches),
+            false => self.copied_from(self.last.body.copy_from),
+        }
+    }
+
+    /// Whether no step can be added until more patches have been made.
+    pub(super) fn lacks_patches(&self) -> bool {
+        self.last.body.is_patched() && self.done().count() < SLOTS
+    }
+
+    /// Whether the next step will be a restore point.
+    pub(super) fn is_covered(&self) -> bool {
+        self.has_all_ranges() && !self.lacks_patches()
+    }
+
+    pub(super) fn links(&self) -> Vec<Link> {
+        self.ranges.iter().map(|(link, _)| *link).collect()
     }
 
     pub(super) fn is_finished(&self) -> bool {
@@ -73,16 +104,20 @@ impl<'a> Directory<'a> {
     ) -> Self {
         let (cluster, signer) = (access.cluster, access.credential.holder());
         let origin = Origin { cluster, signer, recipient: Origin::recipient(recipient) };
-        Self { folder, access, recipient, origin }
+        Self { folder, access, recipient, origin, index_key: IndexKey::new(access) }
     }
 
     /// Another directory of the same signer and backup key.
     pub(super) fn beside(&self, folder: Folder) -> Self {
-        Self { folder, ..*self }
+        Self::new(folder, self.access, self.recipient)
     }
 
     pub(super) fn part_writer(&self, step: u64) -> PartWriter<'_> {
-        PartWriter::new(&self.folder, self.recipient, step)
+        PartWriter::new(&self.folder, (self.recipient, &self.index_key), step)
+    }
+
+    pub(super) fn index(&self, part: &Part) -> impl Iterator<Item = Result<(Id, Summary)>> {
+        summaries(&self.folder, &self.index_key, part)
     }
 
     fn own<T: Body>(&self, file: File<T>) -> Result<File<T>> {
@@ -98,12 +133,15 @@ impl<'a> Directory<'a> {
         self.own(File::step(&self.folder, number)?)
     }
 
-    /// Says whether it was the first to write that step. If not, it removes the step's parts.
+    /// Says whether it was the first to write that step.
     pub(super) fn add_step(&self, step: &Step) -> Result<bool> {
         let bytes = File::sign(self.access, self.origin, step);
-        let is_first = self.folder.create(Name::Step(step.number), &bytes)?;
-        let mut parts = step.changes.parts.iter().filter(|_| !is_first);
-        parts.try_for_each(|part| self.folder.remove(part.name())).map(|()| is_first)
+        self.folder.create(Name::Step(step.number), &bytes)
+    }
+
+    /// Removes parts that no step will name.
+    pub(super) fn discard(&self, parts: &[Part]) -> Result<()> {
+        parts.iter().flat_map(Part::files).try_for_each(|(name, ..)| self.folder.remove(name))
     }
 
     pub(super) fn add_range(&self, range: &Range) -> Result<()> {
@@ -113,7 +151,8 @@ impl<'a> Directory<'a> {
     }
 
     fn has_all(&self, records: &Records) -> bool {
-        records.parts.iter().all(|part| self.folder.length(part.name()) == Some(part.length))
+        let mut files = records.parts.iter().flat_map(Part::files);
+        files.all(|(name, _, length)| self.folder.length(name) == Some(length))
     }
 
     /// It gives nothing if no step has been written. A range whose files are gone or cut short is left out, and so
@@ -128,22 +167,35 @@ impl<'a> Directory<'a> {
         let (mut found, mut covered) = (Vec::new(), SlotSet::from_fn(|_| false));
         let (mut expected, mut bytes) = (Some(last.link.hash), 0);
         let (mut changed_bytes, mut base_time) = (0, last.body.time);
+        // Patches hold only against the ranges that they were compared with.
+        let (mut patches, mut allowed) = (Vec::<Range>::new(), None::<BTreeSet<Link>>);
         for number in (0..=number).rev() {
             let outline = steps.entry(number).or_insert_with(|| {
-                let File { body: Step { previous, time, changes, .. }, link, .. } =
+                let File { body: Step { previous, time, changes, patched, .. }, link, .. } =
                     self.step(number).ok()?;
-                Some(Outline { hash: link.hash, previous, time, changes })
+                Some(Outline { hash: link.hash, previous, time, changes, patched })
             });
             let Some(outline) = outline.as_ref().filter(|it| Some(it.hash) == expected) else {
                 break;
             };
+            if !outline.patched.is_empty() {
+                allowed.get_or_insert_with(|| outline.patched.iter().copied().collect());
+            }
             for &name in names.range(Name::Range(number, 0)..=Name::Range(number, u64::MAX)) {
                 let file = ranges.entry(name).or_insert_with(|| {
                     let file = self.own(File::range(&self.folder, name).ok()?).ok()?;
                     Some((file.link, file.body))
                 });
-                if let Some((link, range)) = file
-                    && range.after.hash == outline.hash
+                let Some((link, range)) =
+                    file.as_ref().filter(|it| it.1.after.hash == outline.hash)
+                else {
+                    continue;
+                };
+                if last.body.is_patched() && number == last.link.step {
+                    if !slots_of(&patches).covers(&range.slots) && self.has_all(&range.records) {
+                        patches.push(range.clone());
+                    }
+                } else if allowed.as_ref().is_none_or(|it| it.contains(link))
                     && !covered.covers(&range.slots)
                     && self.has_all(&range.records)
                 {
@@ -157,7 +209,7 @@ impl<'a> Directory<'a> {
             }
             (expected, bytes) = (outline.previous, bytes + STEP_BYTES + outline.changes.length());
         }
-        Ok(Some(Survey { last, ranges: found, changed_bytes, base_time }))
+        Ok(Some(Survey { last, ranges: found, patches, changed_bytes, base_time }))
     }
 
     /// Removes the files that neither this restore point nor any later one needs, unless a reader may. A step must
@@ -190,9 +242,9 @@ impl<'a> Directory<'a> {
             parts.extend(File::range(&self.folder, name)?.body.records.parts);
             names.push(name);
         }
-        for part in parts {
-            read_hashed(&self.folder, part.name(), &part.file.hash)?;
-            names.push(part.name());
+        for (name, hash, _) in parts.iter().flat_map(Part::files) {
+            read_hashed(&self.folder, name, &hash)?;
+            names.push(name);
         }
         Ok(names)
     }

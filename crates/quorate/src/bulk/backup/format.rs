@@ -5,9 +5,14 @@
 //! | `step-N` | A signed [`Step`]: the keys that have changed since step N − 1 |
 //! | `range-N-HASH` | A signed [`Range`]: every key of some slots, each as it was at some time after step N |
 //! | `part-N-HASH.age` | Some records of step N or of such a range. Each is the [`borsh`] encoding of an id and a [`Record`](quorate_client::cut::Record) |
+//! | `index-N-HASH` | The id and the [`Summary`](quorate_client::cut::Summary) of each record of a part, encrypted for the signer |
 //!
 //! A step that names ranges is a *restore point*. A key's record there is its last in the steps since the oldest of
 //! those ranges. If they have none, it is the one in the first of the ranges that has its slot.
+//!
+//! At a *gap* the servers can no longer list the changes. The next step then names the last point's ranges as
+//! *patched*. The ranges after it are *patches*, which have only the keys that differ from the indexes. The step after
+//! that has their parts before its own, so a restore reads no patch.
 
 use std::fmt;
 
@@ -32,6 +37,7 @@ pub(super) fn hash(bytes: &[u8]) -> Hash {
 /// A file's name. The number is that of a step, and the others have the start of the file's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Name {
+    Index(u64, u64),
     Part(u64, u64),
     Range(u64, u64),
     Step(u64),
@@ -46,6 +52,7 @@ impl Name {
         let mut words = text.trim_end_matches(".age").split('-');
         let (kind, step) = (words.next()?, words.next()?.parse().ok()?);
         let name = match (kind, words.next().and_then(|it| u64::from_str_radix(it, 16).ok())) {
+            ("index", Some(hash)) => Self::Index(step, hash),
             ("part", Some(hash)) => Self::Part(step, hash),
             ("range", Some(hash)) => Self::Range(step, hash),
             _ => Self::Step(step),
@@ -54,7 +61,8 @@ impl Name {
     }
 
     pub(super) fn step(self) -> u64 {
-        let (Self::Part(step, _) | Self::Range(step, _) | Self::Step(step)) = self;
+        let (Self::Index(step, _) | Self::Part(step, _) | Self::Range(step, _) | Self::Step(step)) =
+            self;
         step
     }
 }
@@ -62,6 +70,7 @@ impl Name {
 impl fmt::Display for Name {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Index(step, hash) => write!(formatter, "index-{step:010}-{hash:016x}"),
             Self::Part(step, hash) => write!(formatter, "part-{step:010}-{hash:016x}.age"),
             Self::Range(step, hash) => write!(formatter, "range-{step:010}-{hash:016x}"),
             Self::Step(step) => write!(formatter, "step-{step:010}"),
@@ -86,11 +95,25 @@ impl Link {
 pub(super) struct Part {
     pub(super) file: Link,
     pub(super) length: u64,
+    /// The hash and the length of its index.
+    pub(super) index: (Hash, u64),
 }
 
 impl Part {
     pub(super) fn name(&self) -> Name {
         Name::Part(self.file.step, start(&self.file.hash))
+    }
+
+    pub(super) fn index_name(&self) -> Name {
+        Name::Index(self.file.step, start(&self.index.0))
+    }
+
+    /// Its own and its index's, each with its hash and length.
+    pub(super) fn files(&self) -> [(Name, Hash, u64); 2] {
+        [
+            (self.name(), self.file.hash, self.length),
+            (self.index_name(), self.index.0, self.index.1),
+        ]
     }
 }
 
@@ -103,6 +126,11 @@ pub(super) struct Records {
 }
 
 impl Records {
+    pub(super) fn extend(&mut self, later: &Self) {
+        self.parts.extend_from_slice(&later.parts);
+        self.keys += later.keys;
+    }
+
     pub(super) fn length(&self) -> u64 {
         self.parts.iter().map(|part| part.length).sum()
     }
@@ -120,6 +148,8 @@ pub(super) struct Step {
     pub(super) mark: Mark,
     /// If it is a restore point, these cover every slot.
     pub(super) ranges: Vec<Link>,
+    /// If the ranges after it are patches, these are the ranges of the point before the gap.
+    pub(super) patched: Vec<Link>,
     /// The oldest restore point that has not been pruned, once there is one.
     pub(super) first_point: Option<u64>,
     /// A slot is to be copied again if its range is from before this step.
@@ -129,6 +159,10 @@ pub(super) struct Step {
 impl Step {
     pub(super) fn is_point(&self) -> bool {
         !self.ranges.is_empty()
+    }
+
+    pub(super) fn is_patched(&self) -> bool {
+        !self.patched.is_empty()
     }
 
     /// The step after which its oldest range was read.

@@ -39,6 +39,10 @@ impl Job<'_> {
         let (mut known, mut gaps, directory) = (Known::default(), 0, self.steps.directory);
         // When it last began a step, and whether the ranges then covered every slot.
         let mut tried = (Instant::now(), false);
+        // Whether it has begun patches, and has added no step since.
+        let mut is_patching = false;
+        // Whether it has begun again, so that what other shards had copied no longer counts.
+        let mut has_voided = false;
         let bar = (!self.follows).then(Progress::new);
         loop {
             let began = Instant::now();
@@ -48,14 +52,20 @@ impl Job<'_> {
                 continue;
             };
             let (left, is_covered) = (self.plan.left(), survey.is_covered());
-            let is_last =
-                !self.follows && survey.copied_from(survey.last.body.copy_from).covers(&self.slots);
+            if survey.last.body.is_patched() && !survey.has_all_ranges() {
+                note("Copying every key again, since some of the backup's files are gone.");
+                has_voided = true;
+                self.steps.begin(Some(&survey.last)).or_else(|error| self.bear(error))?;
+                continue;
+            }
+            let is_last = !self.follows && survey.done().covers(&self.slots);
             if !self.follows && (survey.is_finished() || is_last && !is_covered) {
-                ensure!(gaps == 0 || survey.is_finished(), OTHERS_ARE_VOID);
+                ensure!(!has_voided || survey.is_finished(), OTHERS_ARE_VOID);
                 return Ok(survey);
             }
             bar.iter().for_each(|it| it.show_slots(self.slots.count() - left, self.slots.count()));
-            let until_due = self.every.map(|every| every.saturating_sub(tried.0.elapsed()));
+            let every = self.every.filter(|_| !survey.lacks_patches());
+            let until_due = every.map(|every| every.saturating_sub(tried.0.elapsed()));
             if !is_last
                 && !until_due
                     .is_some_and(|it| it.is_zero() || self.follows && is_covered && !tried.1)
@@ -70,6 +80,7 @@ impl Job<'_> {
             match self.steps.add(&survey) {
                 Ok(Ok(step)) => {
                     self.patience.has_worked();
+                    is_patching = false;
                     let point = step.filter(|it| it.is_point() && self.follows);
                     point.iter().for_each(|it| {
                         note(format_args!("Added the restore point {}.", date(it.time)))
@@ -83,8 +94,18 @@ impl Job<'_> {
                                 .context("give --every less than half of the grace")
                         );
                     }
-                    note(format_args!("Copying every key again, since {why}."));
-                    self.steps.begin(Some(&survey.last)).or_else(|error| self.bear(error))?;
+                    // No step is added while patches are made, so they may take longer than the grace again.
+                    is_patching = !is_patching && self.steps.can_patch(&survey);
+                    has_voided |= !is_patching || survey.last.body.is_patched();
+                    let verb =
+                        if is_patching { "Comparing every key" } else { "Copying every key again" };
+                    note(format_args!("{verb}, since {why}."));
+                    let begun = match is_patching {
+                        true => self.steps.begin_patches(&survey),
+                        false => self.steps.begin(Some(&survey.last)),
+                    };
+                    is_patching &= begun.is_ok();
+                    begun.or_else(|error| self.bear(error))?;
                     tried.1 = false;
                 }
                 Ok(Err(why)) if is_last => {

@@ -3,7 +3,7 @@
 //! | Modules | Their job |
 //! |---|---|
 //! | `job`, `ranges`, `steps`, `patience` | Copy a namespace, and then its changes |
-//! | `directory`, `parts`, `folder` | Write the files, and find what can be built on |
+//! | `directory`, `parts`, `index`, `folder` | Write the files, and find what can be built on |
 //! | `archive`, `points`, `check` | Read a restore point |
 //! | `earlier`, `manifest` | Read what releases before 0.5.0 made |
 
@@ -13,6 +13,7 @@ mod directory;
 mod earlier;
 mod folder;
 mod format;
+mod index;
 mod job;
 mod key;
 mod manifest;
@@ -36,6 +37,7 @@ pub(super) use self::check::CheckBackup;
 use self::directory::{Directory, Known, Survey};
 use self::folder::Folder;
 use self::format::{Name, Step};
+use self::index::Comparison;
 use self::job::Job;
 pub(super) use self::key::BackupKey;
 use self::manifest::MANIFEST;
@@ -70,7 +72,7 @@ pub(crate) struct Backup {
     /// Copy only this part of the keys, beside other shards that share the directory
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     shard: Shard,
-    /// Read only what has changed since this earlier backup, whose files are then hard links
+    /// Store only what has changed since this earlier backup, whose files are then hard links
     #[arg(long, value_name = "DIRECTORY")]
     base: Option<PathBuf>,
     #[command(flatten)]
@@ -81,7 +83,8 @@ impl Backup {
     pub(super) fn run(self, client: &Client, access: &Access, json: bool) -> Result<()> {
         let recipient = key::read_recipient(&self.recipient)?;
         let folder = Folder::lock(&self.directory, self.shard)?;
-        let settings = Settings::new(temp_dir(&folder.lasting_path())?);
+        let scratch = temp_dir(&folder.lasting_path())?;
+        let settings = Settings::new(scratch.clone());
         let directory = &Directory::new(folder, access, &recipient);
         let found = directory.survey(&mut Known::default())?;
         let is_free = match &found {
@@ -95,9 +98,10 @@ impl Backup {
 
         let (plan, skipped, patience) =
             (&Plan::new(), &Skipped::default(), Patience::new(self.follow));
-        let reading = self.reading;
+        let (reading, comparison) = (self.reading, &Comparison::new(self.shard.slots(), &scratch));
         let copier = |_| {
-            Ok(Copier { plan, directory, client: client.sibling()?, reading, skipped, patience })
+            let client = client.sibling()?;
+            Ok(Copier { plan, directory, comparison, client, reading, skipped, patience })
         };
         let copiers = (0..client.map().layout.groups.len().min(MOST_COPIERS)).map(copier);
         let copiers = copiers.collect::<Result<Vec<_>>>()?;

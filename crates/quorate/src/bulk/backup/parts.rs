@@ -1,12 +1,13 @@
 //! Writes and reads the parts that hold a backup's records.
 
 use std::io::{Read, Write};
+use std::path::PathBuf;
 
 use age::stream::StreamWriter;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::Id;
-use quorate_client::cut::Record;
+use quorate_client::cut::{Digest, IndexKey, Record, Summary};
 
 use super::folder::Folder;
 use super::format::{Hash, Link, Part, Records, hash};
@@ -18,26 +19,42 @@ const PART_BYTES: usize = 16 << 20;
 pub(super) struct PartWriter<'a> {
     folder: &'a Folder,
     recipient: &'a age::pq::Recipient,
+    key: &'a IndexKey,
     step: u64,
     /// The open part, and how much it has been given.
     part: Option<(StreamWriter<Vec<u8>>, usize)>,
+    index: Vec<u8>,
     encoded: Vec<u8>,
     records: Records,
 }
 
 impl<'a> PartWriter<'a> {
-    pub(super) fn new(folder: &'a Folder, recipient: &'a age::pq::Recipient, step: u64) -> Self {
-        Self {
-            folder,
-            recipient,
-            step,
-            part: None,
-            encoded: Vec::new(),
-            records: Records::default(),
-        }
+    pub(super) fn new(
+        folder: &'a Folder,
+        (recipient, key): (&'a age::pq::Recipient, &'a IndexKey),
+        step: u64,
+    ) -> Self {
+        let (part, index, encoded, records) = Default::default();
+        Self { folder, recipient, key, step, part, index, encoded, records }
     }
 
     pub(super) fn push(&mut self, id: Id, record: &Record) -> Result<()> {
+        self.push_unless(id, record, None)
+    }
+
+    /// It leaves out a record whose digest is `stored`.
+    pub(super) fn push_unless(
+        &mut self,
+        id: Id,
+        record: &Record,
+        stored: Option<Digest>,
+    ) -> Result<()> {
+        self.encoded.clear();
+        (id, record).serialize(&mut self.encoded)?;
+        let summary = self.key.summarize(record, &self.encoded);
+        if stored.is_some() && stored == summary.digest() {
+            return Ok(());
+        }
         let (writer, length) = match &mut self.part {
             Some(part) => part,
             none => {
@@ -45,9 +62,8 @@ impl<'a> PartWriter<'a> {
                 none.insert((encryptor.wrap_output(Vec::new())?, 0))
             }
         };
-        self.encoded.clear();
-        (id, record).serialize(&mut self.encoded)?;
         writer.write_all(&self.encoded)?;
+        (id, summary).serialize(&mut self.index)?;
         *length += self.encoded.len();
         self.records.keys += u64::from(!matches!(record, Record::Page(..)));
         if *length >= PART_BYTES { self.end_part() } else { Ok(()) }
@@ -55,10 +71,15 @@ impl<'a> PartWriter<'a> {
 
     fn end_part(&mut self) -> Result<()> {
         let Some((writer, _)) = self.part.take() else { return Ok(()) };
-        let bytes = writer.finish()?;
-        let part =
-            Part { file: Link { step: self.step, hash: hash(&bytes) }, length: bytes.len() as u64 };
+        let (bytes, index) = (writer.finish()?, self.key.seal(&self.index));
+        let part = Part {
+            file: Link { step: self.step, hash: hash(&bytes) },
+            length: bytes.len() as u64,
+            index: (hash(&index), index.len() as u64),
+        };
         self.folder.create(part.name(), &bytes)?;
+        self.folder.create(part.index_name(), &index)?;
+        self.index.clear();
         self.records.parts.push(part);
         Ok(())
     }
@@ -101,6 +122,25 @@ pub(super) fn records(
     let opened = read_hashed(folder, part.name(), &part.file.hash).and_then(|bytes| {
         decrypt(identity, &bytes).with_context(|| format!("can't open {path:?}"))
     });
+    rows(path, opened)
+}
+
+/// The same for its index.
+pub(super) fn summaries(
+    folder: &Folder,
+    key: &IndexKey,
+    part: &Part,
+) -> impl Iterator<Item = Result<(Id, Summary)>> + use<> {
+    let path = folder.path_of(part.index_name());
+    let opened = read_hashed(folder, part.index_name(), &part.index.0)
+        .and_then(|bytes| key.open(&bytes).with_context(|| format!("can't open {path:?}")));
+    rows(path, opened)
+}
+
+fn rows<T: BorshDeserialize>(
+    path: PathBuf,
+    opened: Result<Vec<u8>>,
+) -> impl Iterator<Item = Result<T>> {
     let (plaintext, error) = opened.map_or_else(|error| (Vec::new(), Some(error)), |it| (it, None));
     let mut offset = 0;
     error.map(Err).into_iter().chain(std::iter::from_fn(move || {

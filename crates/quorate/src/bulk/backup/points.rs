@@ -11,15 +11,54 @@ use super::format::{File, Hash, Link, Name, Origin, Part, Range, Step};
 use super::parts::read_hashed;
 use crate::times::date;
 
-/// The parts that hold a namespace as it was at one instant.
+/// A namespace as it was at one instant.
 pub(super) struct Point {
     pub(super) step: Link,
     pub(super) origin: Origin,
     pub(super) time: Micros,
+    pub(super) parts: Parts,
+}
+
+/// The parts of some ranges, and of the steps since.
+pub(super) struct Parts {
     /// Each comes with the slots for which its records count.
     pub(super) ranges: Vec<(Part, SlotSet)>,
     /// The oldest are first.
     pub(super) changes: Vec<Part>,
+}
+
+fn foreign(folder: &Folder, name: Name) -> String {
+    format!("{:?} is from another backup", folder.path_of(name))
+}
+
+fn range(folder: &Folder, link: &Link) -> Result<Range> {
+    let file = File::range(folder, link.as_range())?;
+    ensure!(file.link == *link, foreign(folder, link.as_range()));
+    Ok(file.body)
+}
+
+impl Parts {
+    /// Finds them up to the step `last`. Whoever trusts these links trusts every file that they name by a hash.
+    pub(super) fn of(folder: &Folder, links: &[Link], last: Link) -> Result<Self> {
+        let (mut ranges, mut covered) = (Vec::new(), SlotSet::from_fn(|_| false));
+        for link in links {
+            let Range { slots, records, .. } = range(folder, link)?;
+            ranges.extend(records.parts.into_iter().map(|part| (part, slots.without(&covered))));
+            covered = covered.union(&slots);
+        }
+        let path = folder.path_of(Name::Step(last.step));
+        ensure!(covered.count() == SLOTS, "the restore point {path:?} lacks some slots");
+        let (mut changes, mut expected) = (Vec::new(), Some(last.hash));
+        let base = links.iter().map(|link| link.step).min().unwrap_or_default();
+        for number in (base + 1..=last.step).rev() {
+            let step = File::step(folder, number)?;
+            ensure!(Some(step.link.hash) == expected, foreign(folder, Name::Step(number)));
+            changes.extend(step.body.changes.parts.into_iter().rev());
+            expected = step.body.previous;
+        }
+        changes.reverse();
+        Ok(Self { ranges, changes })
+    }
 }
 
 /// The steps in a directory.
@@ -37,10 +76,6 @@ impl Points<'_> {
 
     fn unfinished(&self) -> String {
         format!("{:?} has no restore point, so it is not a finished backup", self.folder.path)
-    }
-
-    fn foreign(&self, name: Name) -> String {
-        format!("{:?} is from another backup", self.folder.path_of(name))
     }
 
     /// The latest point that is no later than `time`. A step that can't be read is an error only if it may be that.
@@ -75,38 +110,17 @@ impl Points<'_> {
         }))
     }
 
-    fn range(&self, link: &Link) -> Result<Range> {
-        let file = File::range(self.folder, link.as_range())?;
-        ensure!(file.link == *link, self.foreign(link.as_range()));
-        Ok(file.body)
-    }
-
-    /// The signer of a point vouches for every file that it names by a hash.
-    fn point(&self, File { origin, body: last, link }: File<Step>) -> Result<Point> {
-        let (mut ranges, mut covered) = (Vec::new(), SlotSet::from_fn(|_| false));
-        for link in &last.ranges {
-            let Range { slots, records, .. } = self.range(link)?;
-            ranges.extend(records.parts.into_iter().map(|part| (part, slots.without(&covered))));
-            covered = covered.union(&slots);
-        }
-        ensure!(covered.count() == SLOTS, "the restore point {} lacks some slots", date(last.time));
-        let (mut changes, mut expected) = (Vec::new(), Some(link.hash));
-        for number in (last.base().unwrap_or_default() + 1..=link.step).rev() {
-            let step = File::step(self.folder, number)?;
-            ensure!(Some(step.link.hash) == expected, self.foreign(Name::Step(number)));
-            changes.extend(step.body.changes.parts.into_iter().rev());
-            expected = step.body.previous;
-        }
-        changes.reverse();
-        Ok(Point { step: link, origin, time: last.time, ranges, changes })
+    fn point(&self, File { origin, body, link }: File<Step>) -> Result<Point> {
+        let parts = Parts::of(self.folder, &body.ranges, link)?;
+        Ok(Point { step: link, origin, time: body.time, parts })
     }
 
     /// Checks the hash of each file that any point needs, but for the parts of `read`. Gives the points' times.
     pub(super) fn check_all(&self, read: &Point) -> Result<Vec<Micros>> {
         let last = *self.numbers.last().with_context(|| self.unfinished())?;
         let first = self.step(last)?.body.first_point.with_context(|| self.unfinished())?;
-        let skipped = read.ranges.iter().map(|it| &it.0).chain(&read.changes);
-        let mut checked = BTreeSet::from_iter(skipped.map(|part| part.file));
+        let skipped = read.parts.ranges.iter().map(|it| &it.0).chain(&read.parts.changes);
+        let mut checked = BTreeSet::from_iter(skipped.map(|part| part.file.hash));
         // The parts of the steps that no point has needed so far.
         let (mut unread, mut times) = (BTreeMap::<u64, Vec<Part>>::new(), Vec::new());
         let mut previous = None::<Hash>;
@@ -115,15 +129,16 @@ impl Points<'_> {
             let is_linked = previous
                 .replace(link.hash)
                 .is_none_or(|it| step.previous.is_none_or(|own| own == it));
-            ensure!(is_linked, self.foreign(Name::Step(number - 1)));
+            ensure!(is_linked, foreign(self.folder, Name::Step(number - 1)));
             unread.insert(number, step.changes.parts.clone());
             let Some(base) = step.base().filter(|_| number >= first) else { continue };
             let mut parts = Vec::from_iter(unread.split_off(&(base + 1)).into_values().flatten());
-            for link in step.ranges.iter().filter(|link| checked.insert(**link)) {
-                parts.extend(self.range(link)?.records.parts);
+            for link in step.ranges.iter().filter(|link| checked.insert(link.hash)) {
+                parts.extend(range(self.folder, link)?.records.parts);
             }
-            for part in parts.iter().filter(|part| checked.insert(part.file)) {
-                read_hashed(self.folder, part.name(), &part.file.hash)?;
+            let files = parts.iter().flat_map(Part::files);
+            for (name, hash, _) in files.filter(|file| checked.insert(file.1)) {
+                read_hashed(self.folder, name, &hash)?;
             }
             times.push(step.time);
         }

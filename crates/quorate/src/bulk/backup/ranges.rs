@@ -1,4 +1,4 @@
-//! Copies the slots that have no range yet, on a thread for each group.
+//! Copies the slots that have no range or patch yet, on a thread for each group.
 
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use quorate_protocol::map::{SLOTS, SlotSet};
 
 use super::directory::{Directory, Survey};
 use super::format::{Link, Range};
+use super::index::{Comparison, Unmet};
 use super::patience::Patience;
 use crate::bulk::source::{Reading, Skipped, explain};
 
@@ -62,7 +63,7 @@ impl Plan {
         let mut state = self.state();
         state.failure.take().map_or(Ok(()), Err)?;
         let survey = survey()?;
-        let due = |it: &Survey| own.without(&it.copied_from(it.last.body.copy_from));
+        let due = |it: &Survey| own.without(&it.done());
         let work = survey.as_ref().map(|it| (it.last.link, due(it).without(&state.begun)));
         (state.work, state.has_ended) = (work, false);
         self.has_changed.notify_all();
@@ -124,6 +125,7 @@ impl Drop for Ending<'_> {
 pub(super) struct Copier<'a> {
     pub(super) plan: &'a Plan,
     pub(super) directory: &'a Directory<'a>,
+    pub(super) comparison: &'a Comparison<'a>,
     pub(super) client: Client,
     pub(super) reading: Reading,
     pub(super) skipped: &'a Skipped,
@@ -142,9 +144,13 @@ impl Copier<'_> {
     }
 
     fn copy(&mut self, after: Link, slots: &SlotSet) -> Result<()> {
+        let digests = self.comparison.after(self.directory, after)?;
+        let mut unmet = digests.map(|it| Unmet::new(&it, slots)).transpose()?;
         let position = ScanPosition::default().part(|slot| slots.contains(slot));
         let mut scan = self.reading.tolerate(self.client.scan_from(position).with_hidden_keys());
-        let (mut writer, mut damaged) = (self.directory.part_writer(after.step), 0);
+        // A patch's parts will be the next step's, and are pruned with that.
+        let step = after.step + u64::from(unmet.is_some());
+        let (mut writer, mut damaged) = (self.directory.part_writer(step), 0);
         for count in 0_u64.. {
             let entry = scan.wait_next();
             if (count.is_multiple_of(1024) || matches!(entry, Some(Err(_))))
@@ -159,11 +165,18 @@ impl Copier<'_> {
                     self.patience.has_worked();
                     let id = self.client.id(&entry.name);
                     match Record::of(&self.client, entry) {
-                        Ok(record) => record.map_or(Ok(()), |it| writer.push(id, &it))?,
+                        Ok(Some(record)) => {
+                            let stored = unmet.as_mut().and_then(|it| it.meet(id));
+                            writer.push_unless(id, &record, stored)?;
+                        }
+                        Ok(None) => {}
                         Err(error) => self.reading.skip(error).map(|()| damaged += 1)?,
                     }
                 }
             }
+        }
+        for id in unmet.into_iter().flat_map(Unmet::into_ids) {
+            writer.push(id, &Record::Absent)?;
         }
         self.skipped.add(scan.skipped() + damaged);
         self.directory.add_range(&Range { after, slots: slots.clone(), records: writer.finish()? })

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use quorate_client::Client;
+use anyhow::{Context, Result};
 use quorate_client::cut::{Increment, Mark, Record, Settings, Unavailable};
+use quorate_client::{Client, Error, Reason};
 use quorate_protocol::map::SLOTS;
 use quorate_protocol::time::{Micros, Now};
 
 use super::directory::{Directory, Survey};
 use super::format::{File, Records, Step};
+use super::index;
+use super::points::Parts;
 use crate::bulk::source::{Reading, Skipped};
 
 /// The ranges are copied again once the changes since them take more room than they do, and than this.
@@ -36,6 +38,7 @@ pub(super) fn next(last: &File<Step>) -> Step {
         changes: Records::default(),
         mark,
         ranges: Vec::new(),
+        patched: Vec::new(),
         first_point,
         copy_from,
     }
@@ -49,7 +52,7 @@ impl Steps<'_> {
             Some(step) => (step.number, step.time, step.first_point),
             None => (0, 0, None),
         };
-        let (changes, ranges) = Default::default();
+        let (changes, ranges, patched) = Default::default();
         let step = Step {
             number,
             previous: None,
@@ -57,16 +60,34 @@ impl Steps<'_> {
             changes,
             mark,
             ranges,
+            patched,
             first_point,
             copy_from: number,
         };
         self.directory.add_step(&step).map(drop)
     }
 
+    /// Whether patches can bridge a gap after the survey's last step. Only a point's ranges will do, since a later one
+    /// may have a write that no step has, which another choice of ranges would hide.
+    pub(super) fn can_patch(&self, survey: &Survey) -> bool {
+        let (last, links) = (&survey.last.body, survey.links());
+        let base = links.iter().map(|link| link.step).min().unwrap_or(last.number);
+        let mut steps = (base + 1..=last.number).rev().map_while(|it| self.directory.step(it).ok());
+        survey.copied_from(last.copy_from).count() == SLOTS
+            && steps.find(|it| it.body.is_point()).is_some_and(|it| it.body.ranges == links)
+    }
+
+    /// Writes a step after which every slot is compared with the indexes.
+    pub(super) fn begin_patches(&self, survey: &Survey) -> Result<()> {
+        let mark = Mark::now(self.client, &self.settings)??;
+        let step = Step { mark, patched: survey.links(), ..next(&survey.last) };
+        self.directory.add_step(&step).map(drop)
+    }
+
     /// Copies the changes. That makes a restore point if the survey's ranges, which were read before, cover every
     /// slot. It gives nothing if another shard has written the step first.
     pub(super) fn add(&mut self, survey: &Survey) -> Result<Result<Option<Step>, Unavailable>> {
-        let Survey { last, ranges, .. } = survey;
+        let last = &survey.last;
         let own = self.own.as_ref().filter(|(number, _)| *number == last.link.step);
         let since = own.map_or(&last.body.mark, |(_, mark)| mark);
         let mut increment = match Increment::take(self.client, &self.settings, since, |_, _| {})? {
@@ -82,22 +103,45 @@ impl Steps<'_> {
                 &record.or_else(|error| self.reading.skip(error).map(|()| Record::Absent))?,
             )?;
         }
-        self.skipped.add_again(skipped);
-        (step.changes, step.mark) = (writer.finish()?, increment.into_mark());
+        let mut own = writer.finish()?;
+        step.mark = increment.into_mark();
+        survey.patches.iter().for_each(|patch| step.changes.extend(&patch.records));
+        step.changes.extend(&own);
         if survey.is_covered() {
-            step.ranges = ranges.iter().map(|(link, _)| *link).collect();
+            step.ranges = survey.links();
+            // That reads every index, so a backup that follows does it only when it has new ranges or patches.
+            if step.ranges != last.body.ranges && survey.done().count() == SLOTS {
+                let checked = self.leave_out_damaged_lists(survey, &step);
+                let gone = checked.inspect_err(|_| drop(self.directory.discard(&own.parts)))?;
+                skipped += gone.keys;
+                [&mut step.changes, &mut own].into_iter().for_each(|it| it.extend(&gone));
+            }
             step.first_point = Some(self.first_point(&step));
             step.copy_from =
                 if self.is_stale(survey, step.time) { step.number } else { step.copy_from };
         }
+        self.skipped.add_again(skipped);
         if !self.directory.add_step(&step)? {
-            return Ok(Ok(None));
+            return self.directory.discard(&own.parts).map(|()| Ok(None));
         }
         if let Some(first) = step.first_point.filter(|it| Some(*it) != last.body.first_point) {
             self.directory.prune(first)?;
         }
         self.own = Some((step.number, step.mark.clone()));
         Ok(Ok(Some(step)))
+    }
+
+    /// Gives the records that delete the long lists which could not be restored from `point`, or fails at the first.
+    fn leave_out_damaged_lists(&self, survey: &Survey, point: &Step) -> Result<Records> {
+        let mut parts = Parts::of(&self.directory.folder, &point.ranges, survey.last.link)?;
+        parts.changes.extend_from_slice(&point.changes.parts);
+        let mut writer = self.directory.part_writer(point.number);
+        index::damaged_lists(self.directory, (&parts, &self.settings.temp_dir), |id| {
+            let skipped = self.reading.skip(Error::NotApplied(Reason::Malformed));
+            skipped.context("a long list is damaged")?;
+            writer.push(id, &Record::Absent)
+        })?;
+        writer.finish()
     }
 
     /// The earliest time that must stay restorable.
