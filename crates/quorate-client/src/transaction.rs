@@ -164,9 +164,10 @@ impl Client {
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
-        let (call, commitment) = self.transact_revocably(
+        let (call, commitment) = self.transact_or_withdraw(
             self.spawner().clone().holding_at_most(bytes),
             keys,
+            |_| false,
             move |context, contents, annotations, marks, _| {
                 let before = (contents.to_vec(), annotations.to_vec());
                 let value = ready!(function(context, contents, annotations, marks));
@@ -187,10 +188,11 @@ impl Client {
         Running::revocable(call, Mutex::new(commitment).into()).or_refusal()
     }
 
-    pub(crate) fn transact_revocably<T: Send + 'static>(
+    pub(crate) fn transact_or_withdraw<T: Send + 'static>(
         &self,
         spawner: Spawner,
         keys: Vec<Declared>,
+        withdraws: fn(&T) -> bool,
         function: impl FnMut(
             &mut Context,
             &mut [Option<Content>],
@@ -204,7 +206,7 @@ impl Client {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
-        spawner.transact_revocably(self.deadline(), keys.collect(), function)
+        spawner.transact_or_withdraw(self.deadline(), keys.collect(), (function, withdraws))
     }
 
     /// Reads keys as they all were at one instant. A reader's credential is enough.

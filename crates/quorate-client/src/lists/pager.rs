@@ -253,6 +253,7 @@ impl Pager {
     /// Whether an update's run counts, given what it would write. Otherwise its function must change nothing,
     /// and run again in a [transaction](Self::transact).
     pub fn admits(&self, name: &[u8], written: Option<&Value>) -> bool {
+        lock(&self.0.plan).is_update = true;
         let mut content = written.filter(|it| it.kind == crate::Kind::List).map(Content::owned);
         let old_slot = content.as_ref().and_then(List::slot_of);
         let changed = vec![Changed { name, old_slot, shares_slot: false, content: &mut content }];
@@ -300,6 +301,7 @@ impl Pager {
     ) -> Running<Option<Value>> {
         let state = Mutex::new(UpdateState { function, times: None, is_put_off: false });
         let update = Arc::new(Update { pager: self.clone(), name: name.into(), state });
+        lock(&self.0.plan).is_update = true;
         self.arrive([name].into_iter());
         let mut running =
             (!self.has_put_off()).then(|| update.start(&self.0.client, (bytes, needs_times)));
@@ -386,9 +388,10 @@ impl Pager {
             .writing_at_most(self.0.replaces_update.load(Relaxed).then_some(MAX_VALUE))
             .with_priority(lock(&self.0.plan).has_priority())
             .divisible(self.0.is_divisible.load(Relaxed));
-        client.transact_revocably(
+        client.transact_or_withdraw(
             terms,
             keys,
+            Option::is_none,
             move |context, contents, annotations, marks, histories| {
                 let ((keys, function), count) = (&*call, call.0.len());
                 let (own, hidden) = contents.split_at_mut(count);

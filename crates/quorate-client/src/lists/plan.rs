@@ -9,7 +9,7 @@ use bytes::Bytes;
 use quorate_commands::{Anchor, Edition, List, PageId, Pages};
 use quorate_protocol::time::Now;
 
-use super::turns::{Turn, Wait};
+use super::turns::{MOST_TAKEN, Turn, Wait};
 use super::{Record, hidden, lock};
 use crate::collections::reason_of;
 use crate::{Client, Content, Kind, MAX_TRANSACTION_BYTES, Reason};
@@ -46,6 +46,8 @@ pub(super) struct Plan {
     pub(super) wait: Option<Wait>,
     /// Whether a caller's own code runs between its steps. It then neither waits nor is waited for.
     pub(super) is_interactive: bool,
+    /// Whether it would be no transaction, but for its spill.
+    pub(super) is_update: bool,
 }
 
 #[derive(Default)]
@@ -114,7 +116,8 @@ impl Plan {
         bytes > URGENT
             || self.intentions.contains_key(name)
             || self.turns.iter().any(|turn| turn.name == name)
-            || lock(&client.lists().turns).is_free(name, bytes)
+            || self.intentions.len() < MOST_TAKEN
+                && lock(&client.lists().turns).is_free(name, bytes, self.is_update)
     }
 
     /// Finishes a run, or returns false if it is put off. Unless the call `has_slack`, it spills only if it must.

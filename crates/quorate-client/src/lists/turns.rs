@@ -13,11 +13,12 @@ use tokio::sync::Semaphore;
 use super::lock;
 use crate::Client;
 
-/// A spill holds up a hot key's other writes. So the next waits for this many times as long as it took, unless
-/// the head grows past that size.
+/// A spill holds up a hot key's updates. So an update makes the next only after this many times as long as it
+/// took, unless the head grows past that size.
 const REST: (Micros, usize) = (8, 32 << 10);
-/// Callers pace their writes as updates, so only this many at once become transactions by choice.
-const MOST_TAKEN: usize = 64;
+/// Callers pace their writes as updates, so only this many at once become transactions by choice. A transaction
+/// spills only as many lists by choice, since its keys are limited.
+pub(super) const MOST_TAKEN: usize = 64;
 /// How many calls of a crowd run at once.
 const SEATS: usize = 512;
 
@@ -53,13 +54,15 @@ pub(super) struct Wait {
 }
 
 impl Turns {
-    pub(super) fn is_free(&self, name: &[u8], bytes: usize) -> bool {
+    /// Whether a call that writes so many `bytes` may spill a key. A transaction's spill only adds keys to an
+    /// attempt, so it need not rest.
+    pub(super) fn is_free(&self, name: &[u8], bytes: usize, is_update: bool) -> bool {
         let is_free = |key: &Key| match key.state {
             State::Wanted => true,
             State::Taken(_) => false,
-            State::RestsUntil(until) => bytes > REST.1 || until <= Now::read().steady,
+            State::RestsUntil(until) => !is_update || bytes > REST.1 || until <= Now::read().steady,
         };
-        self.taken < MOST_TAKEN && self.keys.get(name).is_none_or(is_free)
+        (!is_update || self.taken < MOST_TAKEN) && self.keys.get(name).is_none_or(is_free)
     }
 
     /// Leaves a spill to the next call that begins. In a standing queue, only that one has time for it.

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use pollster::block_on;
 use quorate_client::collections::{Command, Data, Execute, List, Reply};
 use quorate_client::{
-    Client, Content, Declared, Entry, Kind, Loader, MAX_VALUE, Reason, Transaction,
+    Client, Content, Declared, Entry, Kind, Loader, MAX_VALUE, Pager, Reason, Transaction,
 };
 
 use crate::support::{PATIENCE, TestCluster};
@@ -320,4 +320,27 @@ fn known_issue_a_scan_holds_all_of_a_long_list() {
     client.put_whole("k", Data::List(lines(0..100_000)).encode().unwrap()).wait().unwrap();
     let held = client.scan().wait_next().unwrap().unwrap().value.len();
     assert!(held <= quorate_client::spooled::MOST_IN_MEMORY, "the scan holds the whole list");
+}
+
+#[test]
+fn transactions_keep_a_head_small_although_updates_would_rest() {
+    let cluster = TestCluster::start(1);
+    let (client, list) = (&cluster.client(), List::new("k"));
+    let key = |name: &str| Declared { name: name.into(), may_write: true, required: None };
+    for number in 0..200 {
+        let push = move |own: &mut [Option<Content>]| {
+            let held = own[0].take().and_then(|it| quorate_commands::List::open(it.bytes.into()));
+            let mut held = held.unwrap_or_default();
+            held.append(&Vec::from_iter(lines(number..number + 1).into_iter().map(Into::into)));
+            let bytes = held.encode().unwrap().into();
+            own[0] = Some(Content { kind: Kind::List, deadline: None, bytes });
+            std::task::Poll::Ready(())
+        };
+        let (pager, keys) = (Pager::new(client), [key("k"), key("other")]);
+        let pushed = pager.transact((usize::MAX, None), keys, move |_, own, _, _, _| push(own));
+        pushed.wait().unwrap();
+        let head = client.get_content("k").wait().unwrap().unwrap().bytes;
+        assert!(number < 20 || head.len() < 1200, "{} bytes at line {number}", head.len());
+    }
+    assert_eq!(run(client, list.range(0, -1)), lines(0..200));
 }

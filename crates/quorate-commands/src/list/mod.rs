@@ -27,8 +27,9 @@ pub use self::shape::Shape;
 use crate::Reply;
 use crate::collection::{Collection, TooLarge};
 
-/// The size that a page should have. An append rewrites about three quarters of that in the head.
-const PAGE: usize = 2 << 10;
+/// The size that a page should have. An append rewrites about half of that in the head, and a smaller page
+/// would cost more in spills than it saves there. See journal/small-heads.md.
+const PAGE: usize = 1 << 10;
 /// With this many parts, a head takes half of what a transaction may write.
 const MAX_PARTS: usize = 4096;
 
@@ -221,7 +222,7 @@ impl List {
             return Ok(());
         }
         let edits = if positions.len() > FEW_EDITS { positions.len() } else { 0 };
-        let reach = (self.parts.len() + edits) / 16 * PAGE;
+        let reach = (self.parts.len() + edits) * PAGE / 6;
         let (mut windows, mut done) = (Vec::<Range<usize>>::new(), 0);
         for &position in positions {
             if position < done {

@@ -356,8 +356,11 @@ impl List {
         if self.slot.is_some() {
             let (is_first, has_begun) = (!pages.are_lacking(), pages.bytes_of(self) > 0);
             if pages.want(self.pieces(positions.clone()))? {
-                let before = || self.pieces(0..positions.start).rev().filter(Piece::is_paged);
-                let after = || self.pieces(positions.end..self.len()).filter(Piece::is_paged);
+                let own = || self.pieces(positions.clone()).map(|piece| piece.page());
+                let ends = [own().next(), own().next_back()];
+                let is_other = |it: &Piece| it.is_paged() && !ends.contains(&Some(it.page()));
+                let before = || self.pieces(0..positions.start).rev().filter(is_other);
+                let after = || self.pieces(positions.end..self.len()).filter(is_other);
                 // At an end of the list, pops may have taken the pages that were read.
                 let is_walking = has_begun || pages.has_walked();
                 let was_read = |neighbour: Option<Piece>| {

@@ -11,7 +11,7 @@ use crate::Reply;
 use crate::collection::Collection;
 
 /// A page has this many elements, so that few appends pay for a transaction, unless it would be too large.
-const FEWEST: usize = 16;
+const FEWEST: usize = 8;
 const LARGE_PAGE: usize = 32 << 10;
 /// A part of this size spills into pages of that one, since a transaction's keys are limited.
 const BULK: (usize, usize) = (512 << 10, 16 << 10);
@@ -34,27 +34,37 @@ impl Site<'_> {
     /// How many elements each page is to have, if it should spill now.
     ///
     /// A position gives its page only because a run's pages all have as many elements. So it keeps to its
-    /// neighbour's number if that is about right, and the more parts a list has, the less exact it is.
+    /// neighbour's number if that is about right, and the more parts a list has, the less exact it is. Pages that
+    /// are too large cost every append, so it is stricter with those.
     fn per_page(&self, parts: usize) -> Option<usize> {
         let (count, bytes) = (self.inline.len(), self.inline.bytes());
-        let (mean, target) = (bytes.div_ceil(count), if bytes < BULK.0 { PAGE } else { BULK.1 });
-        let ideal = (target / mean).max(FEWEST.min(LARGE_PAGE / mean)).max(1);
-        let leeway = if bytes < BULK.0 { 4 + parts / 2 } else { 2 };
+        let fitting = |size: usize| size * count / bytes;
+        let (target, leeway, halves) =
+            if bytes < BULK.0 { (PAGE, 4 + parts / 2, parts.max(3)) } else { (BULK.1, 2, 4) };
+        let ideal = fitting(target).max(FEWEST.min(fitting(LARGE_PAGE))).max(1);
         let fewest = (ideal / leeway).max(ideal.min(count / 1024) / 2);
-        let most = (ideal * leeway).min(ideal.max(2 * LARGE_PAGE / mean));
+        let most = (ideal * halves / 2).min(ideal.max(fitting(2 * LARGE_PAGE)));
         let per_page = match self.neighbour.map(|run| usize::from(run.per_page)) {
-            None => return (bytes > List::SHORT).then(|| count / count.div_ceil(ideal)),
+            None if bytes <= List::SHORT => return None,
             Some(own) if (fewest..=most).contains(&own) => own,
-            Some(_) => ideal,
+            _ => ideal,
         };
-        // The margin keeps pushes and pops from moving one page to and fro.
-        (self.is_middle || count >= per_page + per_page / 4).then_some(per_page)
+        self.has_page(0, per_page).then_some(per_page)
+    }
+
+    /// Whether a page can be made of what follows the elements that are `taken`.
+    ///
+    /// An end next to a run keeps its last few. So the latest is read with no page, and pushes and pops don't move
+    /// one page to and fro.
+    fn has_page(&self, taken: usize, per_page: usize) -> bool {
+        let kept = if self.neighbour.is_some() { (per_page + 12) / 16 } else { 0 };
+        taken + if self.is_middle { 1 } else { per_page + kept } <= self.inline.len()
     }
 }
 
 impl List {
     /// A list of up to this many bytes gets no pages.
-    pub const SHORT: usize = 8 << 10;
+    pub const SHORT: usize = 2 << 10;
     /// A spill that may write any page leaves no more than this at either end.
     pub const MOST_LEFT: usize = 80 << 10;
 
@@ -183,7 +193,7 @@ impl<F: FnMut(PageId) -> bool> Spill<'_, F> {
         let new = PageId { slot: self.slot, series: self.anchor.new_series(self.seed), number: 0 };
         let (first, edition) = next.unwrap_or((new, self.now));
         let (mut id, mut taken, mut bytes) = (first, 0, 0);
-        while (site.is_middle || taken + per_page <= count)
+        while site.has_page(taken, per_page)
             && let Some(stored) = page(taken, per_page)
             && let Some(stored) = if next.is_some() { edition.date(&stored) } else { Some(stored) }
             && (self.may_write)(id)

@@ -185,8 +185,25 @@ fn a_head_stays_small_and_twenty_elements_take_one_fetch() {
         assert_eq!(store.say("lpos 0 none"), Reply::Null);
         assert!(store.fetches <= 5, "a search reads ahead");
         (0..1000).for_each(|_| _ = store.say("lpop 0"));
-        assert!(store.fetches <= 20, "pops share a fetch");
+        assert!(store.fetches <= 5 + 1000 * 22 / PAGE, "pops share a fetch");
     }
+}
+
+#[test]
+fn a_history_of_0_4_1_gets_a_small_head_that_keeps_its_last_line() {
+    let (mut store, line) = (Store::default(), "x".repeat(82));
+    let (positions, edition) = (0..100, Edition::default());
+    let run = Run { series: 9, per_page: 25, positions, page_bytes: 2077, edition };
+    let old = List { slot: Some(7), parts: vec![Part::Run(run)] };
+    store.anchor = Anchor::presumed(&old);
+    store.heads[0] = old.encode().map(|bytes| Value { kind: Kind::List, deadline: None, bytes });
+    let mut written = 0;
+    for _ in 0..1000 {
+        store.say(&format!("rpush 0 {line}"));
+        assert_eq!(store.say("lindex 0 -1"), Reply::Bulk(line.clone().into()));
+        written += store.head().len();
+    }
+    assert!(written < 1000 * 8 * line.len() && store.fetches == 0, "{written}");
 }
 
 #[test]
@@ -363,17 +380,17 @@ fn the_formats_are_pinned() {
 #[test]
 fn a_list_of_0_4_0_is_read_extended_and_swept() {
     let bytes = |digits: &str| Bytes::from(hex::decode(digits.replace(' ', "")).unwrap());
-    let run = "01 0900000000000000 1000 0000000000000000 1000000000000000 02080000";
+    let run = "01 0900000000000000 1000 0000000000000000 1000000000000000 02040000";
     let series = "01000000 0900000000000000 0000000000000000 0100000000000000";
     let head = bytes(&format!("02 07000000 01000000 {run}"));
-    let page = bytes(&format!("01 10 {}", format!("7f{}", "61".repeat(127)).repeat(16)));
+    let page = bytes(&format!("01 10 {}", format!("3f{}", "61".repeat(63)).repeat(16)));
     let mut store = Store {
         heads: [Some(Value { kind: Kind::List, deadline: None, bytes: head }), None],
         anchor: Anchor::decode(&bytes(&format!("01000000 01000000 30 {series} {series}"))).unwrap(),
         pages: [(PageId { slot: 7, series: 9, number: 0 }, page)].into(),
         ..Store::default()
     };
-    let [old, new] = ["a", "b"].map(|it| it.repeat(127));
+    let [old, new] = ["a", "b"].map(|it| it.repeat(63));
     store.say(&format!("rpush 0{}", format!(" {new}").repeat(40)));
     store.sweep();
     assert_eq!(Vec::from_iter(store.pages.keys().map(|it| it.series)), [9; 3]);

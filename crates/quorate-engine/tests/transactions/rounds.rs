@@ -90,6 +90,21 @@ fn a_payment_that_is_declined_takes_two_rounds_and_locks_nothing() {
 }
 
 #[test]
+fn a_member_that_withdraws_has_none_of_its_keys_locked() {
+    let (mut world, client, log) = warm();
+    let _others = ["a b", "a b"].map(|keys| world.set(&client, keys, (2, None)));
+    let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
+        all.fill(None);
+        Poll::Ready(7)
+    };
+    let (call, _) = client.transact_or_withdraw(world.deadline(), declare(KEYS), (write, |_| true));
+    assert_eq!(world.wait(call).unwrap().unwrap().value, 7);
+    world.pass(SECOND);
+    assert!(!log.take().contains(&(id(Space::User, b"c"), Ask::Lock)));
+    assert!(world.stored("a").is_some() && world.stored("c").is_some());
+}
+
+#[test]
 fn a_snapshot_takes_two_rounds_or_one_if_its_keys_are_idle() {
     let (mut world, client, _) = warm();
     for expected in [2, 1] {

@@ -77,10 +77,11 @@ fn poll<T>(
     Poll::Ready(Ok((value, changes.collect())))
 }
 
+/// A run whose value `withdraws` ends the call at once, with nothing applied and nothing validated.
 pub(super) async fn run<T: 'static>(
     handle: Handle,
     (keys, commitment): (Vec<Declared>, Commitment),
-    function: impl DeclaredFn<T>,
+    (function, withdraws): (impl DeclaredFn<T>, fn(&T) -> bool),
 ) -> Result<Option<Committed<T>>, Error> {
     check_names(keys.iter().map(|key| &key.name))?;
     if BTreeSet::from_iter(keys.iter().map(|key| &key.name)).len() < keys.len() {
@@ -96,9 +97,14 @@ pub(super) async fn run<T: 'static>(
             let polled = poll(&mut *function.borrow_mut(), context, &shown);
             unfinished.set(if polled.is_pending() { shown.clone() } else { Vec::new() });
             let (value, changes) = ready!(polled)?;
+            let stays = !withdraws(&value);
             last.set(Some(value));
             let is_declared = changes.iter().zip(&*may_write).all(|(it, may)| *may || it.is_none());
-            Poll::Ready(if is_declared { Ok(Some(changes)) } else { Err(Reason::Undeclared) })
+            Poll::Ready(if is_declared {
+                Ok(stays.then_some(changes))
+            } else {
+                Err(Reason::Undeclared)
+            })
         };
         future::poll_fn(poll).boxed_local()
     };
@@ -113,6 +119,9 @@ pub(super) async fn run<T: 'static>(
                 Ending::Committed(certificates) => break certificates,
                 Ending::Changed => return Ok(None),
                 Ending::Withdrawn(kept) => seniority = kept,
+            }
+            if let Some(value) = last.take().filter(withdraws) {
+                return Ok(Some(Committed { value, certificates: Vec::new() }));
             }
             select(run(unfinished.take()), handle.sleep_until(handle.deadline)).await;
         }

@@ -32,12 +32,13 @@ mod waiting;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::Poll;
 
 use futures_util::future::join_all;
 
 use self::admission::Admission;
 pub use self::commitment::{Commitment, Consent};
+pub use self::declared::DeclaredFn;
 use self::groups::Groups;
 pub use self::interactive::{Kept, Transaction};
 pub use self::notes::Note;
@@ -60,7 +61,6 @@ use crate::transactions::id::TransactionId;
 use crate::transactions::status::{Copies, Serial, StatusCopy};
 use crate::transactions::upgrade::{OldId, OldStatus};
 use crate::transactions::version::Body;
-use crate::transactions::version::History;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::record::{Id, MAX_NAME, Version};
@@ -210,15 +210,18 @@ impl Spawner {
         &self,
         deadline: Micros,
         keys: Vec<Declared>,
-        function: impl FnMut(
-            &mut Context,
-            &mut [Option<Content>],
-            &mut [Vec<u8>],
-            &mut [bool],
-            &mut [History],
-        ) -> Poll<T>
-        + Send
-        + 'static,
+        function: impl DeclaredFn<T> + Send,
+    ) -> (Spawned<Option<Committed<T>>>, Commitment) {
+        self.transact_or_withdraw(deadline, keys, (function, |_| false))
+    }
+
+    /// The same, but a run whose value `withdraws` ends the call at once. Nothing of it is applied, and what it was
+    /// shown may never have held at one instant.
+    pub fn transact_or_withdraw<T: Send + 'static>(
+        &self,
+        deadline: Micros,
+        keys: Vec<Declared>,
+        function: (impl DeclaredFn<T> + Send, fn(&T) -> bool),
     ) -> (Spawned<Option<Committed<T>>>, Commitment) {
         let commitment = Commitment::new(self.consent.clone());
         let own = commitment.clone();
