@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use mlua::{Lua, LuaString};
 use rustix::time::{ClockId, clock_gettime};
 
 /// How often a run reads its thread's CPU time, which takes a system call.
@@ -90,9 +91,34 @@ impl Meter {
         }
     }
 
+    /// Makes values that are no larger than what the caller holds, and checks the heap afterwards. Under a limit,
+    /// `mlua` makes each value in a protected call, which costs more than the value.
+    pub(crate) fn make<T>(
+        &self,
+        lua: &Lua,
+        make: impl FnOnce() -> mlua::Result<T>,
+    ) -> mlua::Result<T> {
+        let limit = lua.set_memory_limit(0)?;
+        let made = make();
+        lua.set_memory_limit(limit)?;
+        if (1..lua.used_memory()).contains(&limit) { Err(self.stop(Stop::Memory)) } else { made }
+    }
+
+    pub(crate) fn string(&self, lua: &Lua, bytes: &[u8]) -> mlua::Result<LuaString> {
+        self.make(lua, || lua.create_string(bytes))
+    }
+
     /// A tick of a step that has built `bytes` outside the heap. Tables can share their parts, so
     /// a small one can stand for any amount.
     pub(crate) fn hold(&self, bytes: usize) -> mlua::Result<()> {
-        if bytes > self.limits.get().memory { Err(self.stop(Stop::Memory)) } else { self.tick() }
+        self.fit(bytes).and_then(|()| self.tick())
+    }
+
+    /// The same with no look at the clock, for a step whose time is bounded by those bytes.
+    pub(crate) fn fit(&self, bytes: usize) -> mlua::Result<()> {
+        match self.stop.get().or((bytes > self.limits.get().memory).then_some(Stop::Memory)) {
+            Some(cause) => Err(self.stop(cause)),
+            None => Ok(()),
+        }
     }
 }

@@ -292,12 +292,21 @@ local redis = {
     SERVER_NAME = "quorate",
 }
 
+-- A few words need no table.
+local function command(...)
+    local count = select("#", ...)
+    if count > 32 then
+        return native.call(true, count, { ... })
+    end
+    return native.call(false, ...)
+end
+
 function redis.call(...)
-    return rethrow(native.call(select("#", ...), { ... }))
+    return rethrow(command(...))
 end
 
 function redis.pcall(...)
-    return (select(2, native.call(select("#", ...), { ... })))
+    return (select(2, command(...)))
 end
 
 function redis.status_reply(...)

@@ -1,34 +1,61 @@
 //! Turns Lua's values into words and replies, and replies into values, as Redis does.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use mlua::{IntoLua, Lua, Result, Table, Value};
 use quorate_commands::{Protocol, Reply, format_double};
 
-use crate::libraries::{Many, number};
+use crate::libraries::number;
 use crate::meter::{Meter, Stop};
 
 /// The deepest nesting of a script's reply. Each level takes room on the stack of whoever encodes it.
 const MAX_DEPTH: usize = 100;
 
-/// The words of a command, or the error for them.
-pub(crate) fn words(meter: &Meter, values: Many) -> Result<std::result::Result<Vec<Bytes>, Reply>> {
-    if values.count == 0 {
-        return Ok(Err(Reply::error("Please specify at least one argument for this call")));
+/// Holds the words of one command after another.
+#[derive(Default)]
+pub(crate) struct Words {
+    words: Vec<Bytes>,
+    /// Short words share this, so one that a key keeps holds no more than [`Self::CHUNK`] in memory.
+    chunk: BytesMut,
+}
+
+impl Words {
+    const CHUNK: usize = 1 << 10;
+
+    /// The words of a command, or the error for them.
+    pub(crate) fn read(
+        &mut self,
+        meter: &Meter,
+        values: impl Iterator<Item = Result<Value>>,
+    ) -> Result<std::result::Result<&[Bytes], Reply>> {
+        self.words.clear();
+        let mut bytes = 0;
+        for value in values {
+            let value = value?;
+            let word = match (&value, number(&value)) {
+                (Value::String(string), _) => self.copy(&string.as_bytes()),
+                // Adding zero takes the sign off a negative zero, which is no integer to a command.
+                (_, Some(number)) => self.copy(format_double(number + 0.0).as_bytes()),
+                _ => return Ok(Err(Reply::error("Command arguments must be strings or integers"))),
+            };
+            bytes += size_of::<Bytes>() + word.len();
+            meter.fit(bytes)?;
+            self.words.push(word);
+        }
+        Ok(match self.words.is_empty() {
+            true => Err(Reply::error("Please specify at least one argument for this call")),
+            false => Ok(&self.words),
+        })
     }
-    let (mut words, mut bytes) = (Vec::with_capacity(values.count), 0);
-    for value in values.iter() {
-        let value = value?;
-        let word: Bytes = match (&value, number(&value)) {
-            (Value::String(string), _) => Bytes::copy_from_slice(&string.as_bytes()),
-            // Adding zero takes the sign off a negative zero, which is no integer to a command.
-            (_, Some(number)) => format_double(number + 0.0).to_string().into(),
-            _ => return Ok(Err(Reply::error("Command arguments must be strings or integers"))),
-        };
-        bytes += size_of::<Bytes>() + word.len();
-        meter.hold(bytes)?;
-        words.push(word);
+
+    fn copy(&mut self, word: &[u8]) -> Bytes {
+        if word.len() > Self::CHUNK / 4 {
+            return Bytes::copy_from_slice(word);
+        } else if word.len() > self.chunk.capacity() {
+            self.chunk = BytesMut::with_capacity(Self::CHUNK);
+        }
+        self.chunk.extend_from_slice(word);
+        self.chunk.split().freeze()
     }
-    Ok(Ok(words))
 }
 
 /// What a script that has chosen `protocol` gets for a command's reply.
@@ -36,8 +63,10 @@ pub(crate) fn to_value(run: (&Lua, &Meter), protocol: Protocol, reply: Reply) ->
     let (lua, meter) = run;
     // Lua compares each long string with the others that have its hash, which may be all of them.
     meter.tick()?;
-    let string = |bytes: &[u8]| lua.create_string(bytes).map(Value::String);
-    let tagged = |tag: &str, value: Value| lua.create_table_from([(tag, value)]).map(Value::Table);
+    let string = |bytes: &[u8]| meter.string(lua, bytes).map(Value::String);
+    let tagged = |tag: &str, value: Value| {
+        meter.make(lua, || lua.create_table_from([(tag, value)]).map(Value::Table))
+    };
     let list = |items: &mut dyn Iterator<Item = Reply>| {
         let table = lua.create_table_with_capacity(items.size_hint().0, 0)?;
         for (at, item) in items.enumerate() {

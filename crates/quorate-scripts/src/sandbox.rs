@@ -1,20 +1,21 @@
 //! The interpreter that each thread keeps, and one run in it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use bytes::Bytes;
 use mlua::chunk::ChunkMode;
 use mlua::{
-    Function, HookTriggers, Lua, LuaOptions, LuaString, Result, StdLib, Table, Value, VmState,
+    FromLuaMulti, Function, HookTriggers, Lua, LuaOptions, LuaString, MultiValue, Result, StdLib,
+    Table, Value, VmState,
 };
 use quorate_commands::{Protocol, Reply};
 
 use crate::libraries::{Many, bit, json, msgpack, patterns, random, structs};
 use crate::meter::{Limits, Meter, Stop};
-use crate::replies;
+use crate::replies::{self, Words};
 use crate::script::{Script, digest_of};
 
 /// The release of Redis that the gateway matches. Clients choose their handshake by it.
@@ -22,6 +23,8 @@ pub const REDIS_VERSION: &str = "7.2.0";
 const REDIS_VERSION_NUMBER: u32 = 0x07_02_00;
 /// An interpreter that a run has left with a larger heap is dropped.
 const KEPT_HEAP: usize = 4 << 20;
+/// How many scripts it keeps loaded, and the most bytecode of each. Every collection walks them.
+const LOADED: (usize, usize) = (16, 16 << 10);
 /// How many instructions run between two ticks of the meter. One of them can copy a long string.
 const INSTRUCTIONS_PER_TICK: u32 = 32;
 
@@ -75,6 +78,8 @@ struct Sandbox {
     /// What the prelude has returned.
     globals: Table,
     runner: Function,
+    /// The latest first. A script's main function has no upvalues, so no run changes it.
+    loaded: RefCell<Vec<(Weak<Script>, Function)>>,
     /// What `redis.setresp` and `cjson` have been told in this run.
     protocol: Rc<Cell<Protocol>>,
     json: json::Settings,
@@ -123,7 +128,22 @@ impl Sandbox {
         let (own, ticks) =
             (meter.clone(), HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_TICK));
         lua.set_global_hook(ticks, move |_, _| own.tick().map(|()| VmState::Continue))?;
-        Ok(Self { lua, meter, native, globals, runner, protocol, json, random })
+        let loaded = RefCell::default();
+        Ok(Self { lua, meter, native, globals, runner, loaded, protocol, json, random })
+    }
+
+    fn load(&self, script: &Arc<Script>) -> Result<Function> {
+        let mut loaded = self.loaded.borrow_mut();
+        if let Some((_, function)) = loaded.iter().find(|it| it.0.as_ptr() == Arc::as_ptr(script)) {
+            return Ok(function.clone());
+        }
+        let chunk = self.lua.load(&script.bytecode[..]).set_mode(ChunkMode::Binary);
+        let function = chunk.set_environment(self.globals.clone()).into_function()?;
+        if script.bytecode.len() <= LOADED.1 {
+            loaded.truncate(LOADED.0 - 1);
+            loaded.insert(0, (Arc::downgrade(script), function.clone()));
+        }
+        Ok(function)
     }
 
     fn run(&self, invocation: &Invocation, host: &mut dyn Host, limits: Limits) -> Result<Reply> {
@@ -133,27 +153,33 @@ impl Sandbox {
         json::reset(&self.json);
         self.random.reset(invocation.seed);
         lua.set_memory_limit(lua.used_memory().saturating_add(limits.memory))?;
-        let script = lua.load(&invocation.script.bytecode[..]).set_mode(ChunkMode::Binary);
-        let script = script.set_environment(self.globals.clone()).into_function()?;
+        let script = self.load(&invocation.script)?;
         let list = |words: &[Bytes]| {
-            let list = lua.create_table_with_capacity(words.len(), 0)?;
-            for word in words {
-                meter.tick().and_then(|()| list.raw_push(LuaString::wrap(word)))?;
+            let list = meter.make(lua, || lua.create_table_with_capacity(words.len(), 0))?;
+            for (word, at) in words.iter().zip(1..) {
+                meter.tick()?;
+                meter.make(lua, || list.raw_seti(at, LuaString::wrap(word)))?;
             }
             Ok::<_, mlua::Error>(list)
         };
         let input = (script, list(&invocation.keys)?, list(&invocation.arguments)?);
+        let mut words = Words::default();
         let (is_ok, result): (bool, Value) = lua.scope(|scope| {
-            let call = scope.create_function_mut(|lua, values: Many| {
-                let reply = match replies::words(meter, values)? {
-                    Ok(words) => host.call(&words).ok_or_else(|| meter.stop(Stop::Host))?,
-                    Err(error) => error,
-                };
-                let is_ok = !matches!(reply, Reply::Error(_));
-                let value = replies::to_value((lua, meter), protocol.get(), reply);
-                Ok((is_ok, value.map_err(|error| meter.stop_for(&error))?))
-            })?;
-            self.native.raw_set("call", call)?;
+            let call =
+                scope.create_function_mut(|lua, (are_many, values): (bool, MultiValue)| {
+                    let words = match are_many {
+                        true => words.read(meter, Many::from_lua_multi(values, lua)?.iter()),
+                        false => words.read(meter, values.into_iter().map(Ok)),
+                    };
+                    let reply = match words? {
+                        Ok(words) => host.call(words).ok_or_else(|| meter.stop(Stop::Host))?,
+                        Err(error) => error,
+                    };
+                    let is_ok = !matches!(reply, Reply::Error(_));
+                    let value = replies::to_value((lua, meter), protocol.get(), reply);
+                    Ok((is_ok, value.map_err(|error| meter.stop_for(&error))?))
+                })?;
+            meter.make(lua, || self.native.raw_set("call", call))?;
             self.runner.call(input)
         })?;
         if is_ok {

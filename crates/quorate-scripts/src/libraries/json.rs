@@ -2,9 +2,13 @@
 
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::io::{self, Write};
 use std::rc::Rc;
 
 use mlua::{Error, Function, Lua, LuaString, Result, Table, Value};
+use serde::Serializer as _;
+use serde_json::Serializer;
+use serde_json::ser::Formatter;
 
 use super::decode::{Builder, MAX_DEPTH};
 use super::lax_json::Parser;
@@ -63,14 +67,14 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Resu
         let [depth, _, digits, invalid, sparse, _] = own_settings.each_ref().map(Cell::get);
         let mut encoder = Encoder {
             meter: &own_meter,
-            format: (&format, format!("%.{digits}g")),
+            format: (&format, digits),
             allows_invalid_numbers: invalid == 1,
             allows_sparse_arrays: sparse == 1,
             allowed_depth: depth,
-            out: Vec::new(),
+            out: Vec::with_capacity(128),
         };
         encoder.value(&value, 0)?;
-        lua.create_string(encoder.out)
+        own_meter.string(lua, &encoder.out)
     })?;
     let (meter, settings) = (meter.clone(), settings.clone());
     add(lua, (&library, "decode"), move |lua, json: LuaString| {
@@ -88,8 +92,8 @@ fn high_byte(character: char) -> Option<u8> {
 }
 
 fn text_of(bytes: &[u8]) -> Cow<'_, str> {
-    if bytes.is_ascii() {
-        return String::from_utf8_lossy(bytes);
+    if let Some(text) = bytes.is_ascii().then(|| str::from_utf8(bytes).ok()).flatten() {
+        return text.into();
     }
     let wide = |byte: &u8| char::from_u32(HIGH_BYTES + u32::from(*byte));
     let stand_in = |byte: &u8| if byte.is_ascii() { Some(char::from(*byte)) } else { wide(byte) };
@@ -110,10 +114,39 @@ fn bytes_of(text: &str) -> Cow<'_, [u8]> {
     bytes.into()
 }
 
+/// Writes a piece of a string, with no quotes.
+struct Piece;
+
+impl Formatter for Piece {
+    fn begin_string<W: ?Sized + Write>(&mut self, _: &mut W) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn end_string<W: ?Sized + Write>(&mut self, _: &mut W) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Scripts compare and hash what `cjson` gives, so this has its two other escapes too.
+    fn write_string_fragment<W: ?Sized + Write>(
+        &mut self,
+        out: &mut W,
+        text: &str,
+    ) -> io::Result<()> {
+        bytes_of(text).split_inclusive(|byte| b"/\x7f".contains(byte)).try_for_each(|part| {
+            let (plain, escape) = match part {
+                [plain @ .., b'/'] => (plain, "\\/"),
+                [plain @ .., 0x7f] => (plain, "\\u007f"),
+                plain => (plain, ""),
+            };
+            out.write_all(plain).and_then(|()| out.write_all(escape.as_bytes()))
+        })
+    }
+}
+
 struct Encoder<'a> {
     meter: &'a Meter,
-    /// `string.format`, and its template for a number.
-    format: (&'a Function, String),
+    /// `string.format`, and how many digits a number gets.
+    format: (&'a Function, usize),
     allows_invalid_numbers: bool,
     /// Whether an array with too many holes becomes an object.
     allows_sparse_arrays: bool,
@@ -150,7 +183,7 @@ impl Encoder<'_> {
         if !number.is_finite() && !self.allows_invalid_numbers {
             return Err(refusal("number", "must not be NaN or Inf"));
         }
-        let text: LuaString = self.format.0.call((self.format.1.as_str(), number))?;
+        let text: LuaString = self.format.0.call((format!("%.{}g", self.format.1), number))?;
         self.out.extend_from_slice(&text.as_bytes());
         Ok(())
     }
@@ -159,11 +192,9 @@ impl Encoder<'_> {
         // In pieces, since escapes can make it six times as long.
         self.out.push(b'"');
         for piece in bytes.chunks(4096) {
-            let json = serde_json::to_string(&text_of(piece)).map_err(Error::runtime)?;
-            // Scripts compare and hash what `cjson` gives, so this has its two other escapes too.
-            let json = json[1..json.len() - 1].replace('/', "\\/").replace('\x7f', "\\u007f");
-            self.out.extend_from_slice(&bytes_of(&json));
-            self.meter.hold(self.out.len())?;
+            let mut json = Serializer::with_formatter(&mut self.out, Piece);
+            json.serialize_str(&text_of(piece)).map_err(Error::runtime)?;
+            self.meter.fit(self.out.len())?;
         }
         self.out.push(b'"');
         Ok(())

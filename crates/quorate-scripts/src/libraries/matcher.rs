@@ -27,7 +27,7 @@ pub(super) struct Matcher<'a> {
     is_anchored: bool,
     /// Those of the last match.
     pub(super) captures: Vec<Capture>,
-    meter: &'a Meter,
+    pub(super) meter: &'a Meter,
     steps: usize,
 }
 

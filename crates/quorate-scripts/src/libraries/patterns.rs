@@ -109,7 +109,7 @@ impl Found<'_> {
             Some(Capture::Position(at)) => return Ok(Value::Number(*at as f64 + 1.0)),
             Some(Capture::Text(range)) => range,
         };
-        self.lua.create_string(&self.matcher.text[range.clone()]).map(Value::String)
+        self.matcher.meter.string(self.lua, &self.matcher.text[range.clone()]).map(Value::String)
     }
 
     fn captures(&self) -> Result<MultiValue> {
