@@ -186,7 +186,7 @@ pub(crate) async fn run_transaction(
     fits: Fits,
 ) -> Found {
     settle(&transaction, &transaction.unsettled(), resources, deadline).await?;
-    let Some(keys) = transaction.declare() else {
+    let Some(keys) = transaction.declare().map(Arc::from) else {
         return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
     };
     let deadlines = (deadline, latest(deadline));
@@ -229,7 +229,7 @@ async fn are_absent(
                 _: &mut [_],
                 _: &mut [_]| { Poll::Ready(contents.iter().all(Option::is_none)) };
     let (pager, keys) =
-        (Pager::new(&resources.client_until(deadline)), (sources, transaction.max_held()));
+        (Pager::new(&resources.client_until(deadline)), (sources.into(), transaction.max_held()));
     let seen =
         transact((resources, pager), (transaction.judge(), false), keys, latest(deadline), look);
     Ok(seen.await.map_err(|it| Failure { outcome_unknown: false, ..it })? == Some(true))
@@ -237,7 +237,7 @@ async fn are_absent(
 
 /// Runs a transaction that has no script on the client's thread.
 async fn run_quickly(
-    (transaction, keys): (&Arc<Mutex<Transaction>>, &[Declared]),
+    (transaction, keys): (&Arc<Mutex<Transaction>>, &Arc<[Declared]>),
     resources: &Resources,
     (deadline, latest): (Instant, Instant),
     mut fits: impl FnMut(usize) -> bool + Send + 'static,
@@ -265,7 +265,7 @@ async fn run_quickly(
         Poll::Ready(Ok(transaction.run(contents, annotations, (written, &pages), &mut fits)))
     };
     let ended =
-        transact((resources, pager), (&judge, must_resolve), (keys.into(), max_held), latest, run);
+        transact((resources, pager), (&judge, must_resolve), (keys.clone(), max_held), latest, run);
     ended.await?.unwrap_or(Ok(Ok(Reply::NullArray)))
 }
 
@@ -291,7 +291,7 @@ impl Proposed for Result<Result<Reply, Halt>, Failure> {
 pub(crate) async fn transact<T: Proposed + Send + 'static>(
     (resources, pager): (&Resources, Pager),
     (judge, must_resolve): (&Judge, bool),
-    (keys, max_held): (Vec<Declared>, usize),
+    (keys, max_held): (Arc<[Declared]>, usize),
     latest: Instant,
     mut function: impl FnMut(
         &mut Context,

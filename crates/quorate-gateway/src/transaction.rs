@@ -258,6 +258,11 @@ impl Transaction {
         self.keys.iter().map(|key| &key.name)
     }
 
+    /// A key's place among its [keys](Self::keys).
+    pub(crate) fn place_of(&self, key: &Bytes) -> Option<usize> {
+        self.places.get(key).copied()
+    }
+
     pub(crate) fn may_write(&self) -> bool {
         self.keys.iter().any(|key| key.may_write) || self.scripts().any(Eval::may_write)
     }

@@ -219,12 +219,12 @@ impl Pager {
         records: &mut Records,
     ) -> bool {
         let changed = names.clone().zip(before).zip(after).filter(|((_, old), new)| old != new);
-        let (slots, mut seen) =
-            (before.iter().flatten().filter_map(List::slot_of), BTreeSet::new());
-        let shared = BTreeSet::from_iter(slots.filter(|slot| !seen.insert(*slot)));
+        let mut slots = Vec::from_iter(before.iter().flatten().filter_map(List::slot_of));
+        slots.sort_unstable();
+        let is_shared = |slot| slots.get(slots.partition_point(|it| *it < slot) + 1) == Some(&slot);
         let changed = changed.map(|((name, old), content)| {
             let old_slot = old.as_ref().and_then(List::slot_of);
-            let shares_slot = old_slot.is_some_and(|slot| shared.contains(&slot));
+            let shares_slot = old_slot.is_some_and(is_shared);
             Changed { name, old_slot, shares_slot, content }
         });
         let counts = self.finish_changes((changed.collect(), before.len()), records);
@@ -328,7 +328,7 @@ impl Pager {
     pub fn transact<T: Send + 'static>(
         self,
         (bytes, consent): (usize, Option<Consent>),
-        keys: Vec<Declared>,
+        keys: impl Into<Arc<[Declared]>>,
         function: impl FnMut(
             &mut Context,
             Contents,
@@ -339,6 +339,7 @@ impl Pager {
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
+        let keys = keys.into();
         self.arrive(keys.iter().filter(|key| key.may_write).map(|key| &*key.name));
         let call = Arc::new((keys, Mutex::new(function)));
         let (mut running, commitment) = (!self.has_put_off())
@@ -371,7 +372,7 @@ impl Pager {
     fn start<T: Send + 'static, F>(
         &self,
         (bytes, consent): (usize, Option<Consent>),
-        call: Arc<(Vec<Declared>, Mutex<F>)>,
+        call: Arc<(Arc<[Declared]>, Mutex<F>)>,
     ) -> (Spawned<Option<Committed<Option<T>>>>, Commitment)
     where
         F: FnMut(&mut Context, Contents, &mut [Vec<u8>], &mut [bool], &mut [History]) -> Poll<T>
@@ -396,7 +397,7 @@ impl Pager {
                 let ((keys, function), count) = (&*call, call.0.len());
                 let (own, hidden) = contents.split_at_mut(count);
                 let (annotations, marks) = (&mut annotations[..count], &mut marks[..count]);
-                let before = (own.to_vec(), annotations.to_vec());
+                let before = own.to_vec();
                 let value = ready!(lock(function)(
                     context,
                     own,
@@ -405,14 +406,12 @@ impl Pager {
                     &mut histories[..count]
                 ));
                 let mut records = Records::from_iter(records.iter().copied().zip(hidden.to_vec()));
-                if pager.finish(keys.iter().map(|key| &*key.name), (&before.0, own), &mut records) {
+                let names = keys.iter().map(|key| &*key.name);
+                let counts = pager.finish(names, (&before, own), &mut records);
+                if counts {
                     hidden.iter_mut().zip(records).for_each(|(content, (_, new))| *content = new);
-                    return Poll::Ready(Some(value));
                 }
-                own.clone_from_slice(&before.0);
-                annotations.clone_from_slice(&before.1);
-                marks.fill(false);
-                Poll::Ready(None)
+                Poll::Ready(counts.then_some(value))
             },
         )
     }

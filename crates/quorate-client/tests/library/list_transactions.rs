@@ -80,10 +80,9 @@ async fn declared(client: &Client, commands: &[Words], consent: bool) -> Result<
     let (pager, commands) = (Pager::new(client), commands.to_vec());
     let pages = pager.pages().clone();
     let consent: Consent = Arc::new(move |_| ready(consent).boxed());
-    let running =
-        pager.transact((usize::MAX, Some(consent)), keys.into(), move |_, it, _, _, _| {
-            Poll::Ready(apply(&commands, it, &pages))
-        });
+    let running = pager.transact((usize::MAX, Some(consent)), keys, move |_, it, _, _, _| {
+        Poll::Ready(apply(&commands, it, &pages))
+    });
     Ok(running.await?.unwrap().value)
 }
 

@@ -141,13 +141,22 @@ impl Collection {
         if !self.is_changed || self.is_empty() {
             return (!self.is_empty()).then(|| self.arena.stored.clone());
         }
-        let mut out = Vec::with_capacity(format::header_size(self.len()) + self.bytes);
-        format::write_header(self.len(), &mut out);
+        let mut out = Vec::with_capacity(self.stored_size());
+        self.write(&mut out);
+        Some(out.into())
+    }
+
+    pub(crate) fn stored_size(&self) -> usize {
+        format::header_size(self.len()) + self.bytes
+    }
+
+    /// Appends the stored form of one that is not empty.
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        format::write_header(self.len(), out);
         for run in self.spans.chunk_by(|span, next| span.end == next.start) {
             let whole = Span { start: run[0].start, end: run[run.len() - 1].end };
             out.extend_from_slice(self.arena.bytes(whole));
         }
-        Some(out.into())
     }
 
     pub(crate) fn kind(&self) -> Kind {
@@ -258,8 +267,10 @@ impl Collection {
         let entries = Vec::from_iter(elements.into_iter().map(|name| Entry { name, value: &[] }));
         self.check_room(&entries, &Vec::from_iter(positions.clone()))?;
         positions.clone().for_each(|position| self.forget(position));
-        let spans = Vec::from_iter(entries.iter().map(|entry| self.add(*entry)));
-        self.spans.splice(positions, spans);
+        self.arena.added.reserve(entries.iter().map(|entry| entry.size(self.kind())).sum());
+        let mut spans = std::mem::take(&mut self.spans);
+        spans.splice(positions, entries.iter().map(|entry| self.add(*entry)));
+        self.spans = spans;
         Ok(())
     }
 

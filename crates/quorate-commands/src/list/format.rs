@@ -8,7 +8,6 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_engine::envelope::{Content, Kind};
-use quorate_protocol::crypto::encode;
 
 use super::{Edition, List, Part};
 use crate::collection::Collection;
@@ -33,7 +32,8 @@ pub(super) struct Run {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Stored {
-    Inline(Bytes),
+    /// So many bytes follow.
+    Inline(u32),
     /// One that 0.4.0 last extended. Like its pages, it has the lowest edition.
     Run(Run),
     DatedRun(Run, Edition),
@@ -80,32 +80,39 @@ impl List {
         let [LONG, rest @ ..] = &stored[..] else {
             return Some(Self { slot: None, parts: vec![inline(stored)?] });
         };
-        let (slot, parts): (u32, Vec<Stored>) = borsh::from_slice(rest).ok()?;
-        let (count, sound) = (parts.len(), |run| Some(run).filter(Run::is_sound).map(Part::Run));
-        let mut list = Self { slot: Some(slot), parts: Vec::with_capacity(count + 1) };
-        for part in parts {
-            list.push(match part {
-                Stored::Inline(stored) => inline(stored)?,
+        let (rest, sound) = (&mut &*rest, |run| Some(run).filter(Run::is_sound).map(Part::Run));
+        let (slot, count) = <(u32, u32)>::deserialize(rest).ok()?;
+        let mut list = Self { slot: Some(slot), parts: Vec::new() };
+        for _ in 0..count {
+            list.push(match Stored::deserialize(rest).ok()? {
+                Stored::Inline(size) => inline(stored.slice_ref(rest.split_off(..size as usize)?))?,
                 Stored::Run(run) => sound(run)?,
                 Stored::DatedRun(run, edition) => sound(Run { edition, ..run })?,
             });
         }
-        Some(list).filter(|list| list.parts.len() == count && list.runs().next().is_some())
+        let is_whole = rest.is_empty() && list.parts.len() == count as usize;
+        Some(list).filter(|list| is_whole && list.runs().next().is_some())
     }
 
     /// The stored form, which may need a [spill](Self::spill) to fit a record. An empty list has none.
     pub fn encode(&self) -> Option<Bytes> {
-        let stored = |part: &Part| match part {
-            Part::Inline(inline) => Stored::Inline(inline.encode().expect("no part is empty")),
-            Part::Run(run) if run.edition == Edition::default() => Stored::Run(run.clone()),
-            Part::Run(run) => Stored::DatedRun(run.clone(), run.edition),
+        let slot = match (self.slot, self.parts.first()?) {
+            (None, Part::Inline(inline)) => return inline.encode(),
+            (slot, _) => slot.expect("it has a run"),
         };
-        match (self.slot, self.parts.first()?) {
-            (None, Part::Inline(inline)) => inline.encode(),
-            (slot, _) => {
-                let parts = Vec::from_iter(self.parts.iter().map(stored));
-                Some(encode(&(LONG, slot.expect("it has a run"), parts)).into())
+        let mut out = Vec::with_capacity(self.inline_bytes() + 64 * self.parts.len());
+        (LONG, slot, self.parts.len() as u32).serialize(&mut out).expect("it is in memory");
+        for part in &self.parts {
+            let stored = match part {
+                Part::Inline(inline) => Stored::Inline(inline.stored_size() as u32),
+                Part::Run(run) if run.edition == Edition::default() => Stored::Run(run.clone()),
+                Part::Run(run) => Stored::DatedRun(run.clone(), run.edition),
+            };
+            stored.serialize(&mut out).expect("it is in memory");
+            if let Part::Inline(inline) = part {
+                inline.write(&mut out);
             }
         }
+        Some(out.into())
     }
 }

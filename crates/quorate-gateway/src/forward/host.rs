@@ -141,8 +141,13 @@ async fn update(
         }
         Poll::Ready(replies.into_vec())
     };
-    let replies =
-        transact((resources, pager), (&judge, false), (keys, MAX_HELD), latest(deadline), run)
-            .await?;
+    let replies = transact(
+        (resources, pager),
+        (&judge, false),
+        (keys.into(), MAX_HELD),
+        latest(deadline),
+        run,
+    )
+    .await?;
     Ok(replies.expect("it watches no key"))
 }

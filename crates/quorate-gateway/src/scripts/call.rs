@@ -41,7 +41,7 @@ struct Function {
     reading: Option<EarlyReading>,
     pager: Pager,
     transaction: Arc<Transaction>,
-    keys: Vec<Declared>,
+    keys: Arc<[Declared]>,
     fits: Fits,
 }
 
@@ -51,18 +51,18 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 pub(crate) async fn run(
-    (transaction, mut keys): (Transaction, Vec<Declared>),
+    (transaction, mut keys): (Transaction, Arc<[Declared]>),
     resources: &Resources,
     (deadline, latest): (Instant, Instant),
     fits: Fits,
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
     let pager = Pager::new(&resources.client_until(deadline)).divisible(transaction.is_merged);
-    let runner = |keys: &[Declared], clock, aim| {
+    let runner = |keys: &Arc<[Declared]>, clock, aim| {
         let (pages, resources) = (pager.pages().clone(), resources.clone());
         let scope = Scope {
             transaction: transaction.clone(),
-            keys: keys.into(),
+            keys: keys.clone(),
             declared,
             pages,
             resources,
@@ -84,11 +84,11 @@ pub(crate) async fn run(
         reading: (needs_time && !may_update).then(begin),
         pager: pager.clone(),
         transaction: transaction.clone(),
-        keys: Vec::new(),
+        keys: keys.clone(),
         fits,
     }));
     while Instant::now() < deadline {
-        lock(&function).keys.clone_from(&keys);
+        lock(&function).keys = keys.clone();
         let ended = commit(&function, may_update, resources, (deadline, latest)).await;
         if let (Err(Failure { outcome_unknown: true, .. }), Some(unsettled)) =
             (&ended, &transaction.unsettled)
@@ -108,7 +108,9 @@ pub(crate) async fn run(
                 return Err(Failure { is_isolated, ..Failure::not_applied(&cause) });
             }
             Some(Ran::NeedsLocks(places)) => {
-                places.into_iter().for_each(|place| keys[place].may_write = true);
+                places
+                    .into_iter()
+                    .for_each(|place| Arc::make_mut(&mut keys)[place].may_write = true);
                 continue;
             }
             Some(Ran::NeedsTime) => (Some(read_clock(&keys).await?), None),
@@ -132,7 +134,7 @@ pub(crate) async fn run(
                 let strays = next[declared..].iter().filter(is_unsettled);
                 let strays = Vec::from_iter(strays.map(|key| Bytes::copy_from_slice(&key.name)));
                 settle(&transaction, &strays, resources, deadline).await?;
-                keys = next;
+                keys = next.into();
                 (lock(&function).runner.clock, aim)
             }
         };
@@ -174,9 +176,10 @@ async fn commit(
     resources: &Resources,
     (deadline, latest): (Instant, Instant),
 ) -> Result<Option<Ran>, Failure> {
-    let transaction = lock(function).transaction.clone();
-    let keys = lock(function).keys.clone();
-    let pager = lock(function).pager.clone();
+    let (transaction, keys, pager) = {
+        let function = lock(function);
+        (function.transaction.clone(), function.keys.clone(), function.pager.clone())
+    };
     let too_slow = || Failure::not_applied(&cause_of(Stop::Time, &transaction));
     match &keys[..] {
         [] => {

@@ -32,7 +32,7 @@ const MAX_GUESSES: usize = 4 * MAX_KEYS;
 pub(super) struct Scope {
     pub(super) transaction: Arc<Transaction>,
     /// The transaction's own, and then those that the last run used besides.
-    pub(super) keys: Vec<Declared>,
+    pub(super) keys: Arc<[Declared]>,
     /// How many are its own.
     pub(super) declared: usize,
     pub(super) pages: Pages,
@@ -97,9 +97,11 @@ impl Scope {
         (limits, allows): (Limits, Allows),
     ) -> Ran {
         let began = Instant::now();
-        let names = self.keys.iter().map(|key| Bytes::copy_from_slice(&key.name));
+        let strays = self.keys[self.declared..].iter().map(|key| Bytes::copy_from_slice(&key.name));
         let mut run = Run {
-            places: names.zip(0..).collect(),
+            transaction: &self.transaction,
+            strays: strays.zip(self.declared..).collect(),
+            places: Vec::new(),
             used: BTreeMap::new(),
             replaced: BTreeSet::new(),
             given: self.keys.len(),
@@ -176,9 +178,12 @@ impl Scope {
 }
 
 struct Run<'a> {
-    /// Where each key's cell is. A key that the run was not given is taken for absent, so that one
+    transaction: &'a Transaction,
+    /// Where the cell of each undeclared key is. One that the run was not given is taken for absent, so that one
     /// run finds many of them.
-    places: HashMap<Bytes, usize>,
+    strays: HashMap<Bytes, usize>,
+    /// Room for the places of a command's keys.
+    places: Vec<usize>,
     /// The undeclared keys that it has used, by their places.
     used: BTreeMap<usize, Bytes>,
     /// The places of the keys that a script has replaced whole.
@@ -325,8 +330,11 @@ impl Commands<'_, '_> {
         if command.effect.needs_time() {
             self.times()?;
         }
-        let places: Option<Vec<_>> = command.keys.iter().map(|key| self.place(key)).collect();
-        let places = places?;
+        let mut places = std::mem::take(&mut self.run.places);
+        places.clear();
+        for key in command.keys.iter() {
+            places.push(self.place(key)?);
+        }
         for (position, &place) in places.iter().enumerate() {
             self.cells[place].times = self.run.times;
             *self.touched.entry(place).or_default() |= command.effect.writes(position);
@@ -345,6 +353,7 @@ impl Commands<'_, '_> {
         }
         let replaced = places.iter().enumerate().filter(|(at, _)| command.effect.replaces(*at));
         self.run.replaced.extend(replaced.map(|(_, place)| place));
+        self.run.places = places;
         self.run.lacks_pages |= reply.is_lack_of_pages();
         Some(match spec.name {
             _ if !reply.is_lack_of_pages() => reply,
@@ -391,14 +400,15 @@ impl Commands<'_, '_> {
 
     fn place(&mut self, key: &Bytes) -> Option<usize> {
         let run = &mut *self.run;
-        if run.lacks_pages && !run.places.contains_key(key) {
+        let place = run.transaction.place_of(key).or_else(|| run.strays.get(key).copied());
+        if run.lacks_pages && place.is_none() {
             // Its name may come from a guess.
             return None;
         } else if run.is_combined && !self.eval.keys().contains(key) {
             self.eval.habits.strays.set(true);
             return run.end(Ran::refused("a merged script must run alone"));
         }
-        let place = run.places.get(key).copied().unwrap_or(self.cells.len());
+        let place = place.unwrap_or(self.cells.len());
         if place < run.declared || run.used.contains_key(&place) {
             return Some(place);
         }
@@ -409,7 +419,7 @@ impl Commands<'_, '_> {
         }
         if place == self.cells.len() {
             self.cells.push(Cell::new(None, run.times));
-            run.places.insert(key.clone(), place);
+            run.strays.insert(key.clone(), place);
         }
         run.used.insert(place, key.clone());
         Some(place)

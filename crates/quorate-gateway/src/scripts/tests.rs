@@ -31,7 +31,8 @@ fn runner(arguments: &[&'static str], clock: Option<Reading>) -> Runner {
     let transaction = Transaction::of_script(eval).unwrap();
     let keys = transaction.declare().unwrap();
     let (transaction, declared) = (transaction.into(), keys.len());
-    let scope = Scope { transaction, keys, declared, pages: Default::default(), resources };
+    let scope =
+        Scope { transaction, keys: keys.into(), declared, pages: Default::default(), resources };
     Runner::new(Job::new(scope, Instant::now() + Duration::from_secs(3600)), clock, None)
 }
 

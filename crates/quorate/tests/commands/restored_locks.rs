@@ -56,7 +56,7 @@ fn restore_and_sweep(quota: &str) {
     let declare =
         |it: &String| Declared { name: it.clone().into(), may_write: true, required: None };
     let begin = |(pair, owner): (&[String], &Client)| {
-        let keys = pair.iter().map(declare).collect();
+        let keys = Vec::from_iter(pair.iter().map(declare));
         Pager::new(owner).transact((usize::MAX, Some(consent.clone())), keys, |_, all, _, _, _| {
             all.fill(None);
             Poll::Ready(())
