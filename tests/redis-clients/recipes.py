@@ -2,7 +2,9 @@
 
 import contextlib
 import io
+import itertools
 import os
+import textwrap
 import unittest
 from pathlib import Path
 from typing import Any
@@ -104,6 +106,79 @@ class Wallet(Readme):
         self.fund("100", "0")
         self.assertEqual(self.names["pay"](self.payer, self.payee, "a/b", 25), "paid")
         self.assertEqual(self.names["pay"](f"{self.payer}/a", self.payee, "b", 25), "too little")
+
+
+class Ledger(unittest.TestCase):
+    def setUp(self) -> None:
+        self.names = run("docs/wallet.md")
+        self.store = self.names["store"]
+        self.addCleanup(self.store.close)
+        self.bank, self.payer, self.payee = (f"{self.id()}.{it}" for it in "abc")
+        self.top_up("first")
+
+    def top_up(self, order: str) -> None:
+        paid = self.names["settle"](self.bank, self.payer, order, 100, overdraft=10**14)
+        self.assertEqual(paid, "paid")
+
+    def settle(self, order: str, cents: object, goal: str = "paid") -> Any:
+        return self.names["settle"](self.payer, self.payee, order, cents, goal)
+
+    def refund(self, order: str, cents: int, original: str) -> Any:
+        return self.names["settle"](self.payee, self.payer, order, cents, refunds=original)
+
+    def assert_balances(self, *expected: int) -> None:
+        for user, funds in zip([self.payer, self.payee], expected, strict=True):
+            self.assertEqual(self.names["balance"](user), funds)
+            self.assertEqual(sum(line[1] for line in self.names["statement"](user, 0)), funds)
+
+    def test_the_benchmark_runs_the_printed_script(self) -> None:
+        printed = textwrap.dedent(self.names["ledger"].script).lstrip()
+        self.assertEqual(printed, (ROOT / "workloads/ledger.lua").read_text())
+
+    def test_any_three_calls_for_an_order_move_its_money_at_most_once(self) -> None:
+        goals, paid, held = ["paid", "held", "released"], 0, 0
+        for calls in itertools.product(goals, repeat=3):
+            state = "held"
+            for goal in calls:
+                state = goal if state == "held" else state
+                self.assertEqual(self.settle("-".join(calls), 3, goal), state)
+            paid, held = paid + 3 * (state == "paid"), held + 3 * (state == "held")
+            self.assert_balances(100 - paid - held, paid)
+
+    def test_a_declined_order_stays_declined_and_keeps_its_terms(self) -> None:
+        self.assertEqual(self.settle("hold", 60, "held"), "held")
+        self.assertEqual([self.settle(it, 41, it) for it in ["paid", "held"]], ["declined"] * 2)
+        self.top_up("second")
+        self.assertEqual([self.settle(it, 41) for it in ["paid", "held"]], ["declined"] * 2)
+        self.assertEqual([self.settle(it, 40) for it in ["paid", "hold"]], ["order reused"] * 2)
+        self.assert_balances(140, 0)
+
+    def test_refunds_give_back_only_what_an_order_has_paid(self) -> None:
+        _ = [self.settle("small", 10), self.settle("large", 50), self.settle("hold", 5, "held")]
+        self.assertEqual([self.refund("first", 6, "small") for _ in range(2)], ["paid"] * 2)
+        for cents, original in [(5, "small"), (1, "hold"), (1, "none"), (1, "first")]:
+            self.assertEqual(self.refund(f"of {original}", cents, original), "declined")
+        self.assertEqual(self.refund("first", 6, "large"), "order reused")
+        self.assertEqual(self.refund("rest", 4, "small"), "paid")
+        self.assertEqual(self.settle("small", 10), "paid")
+        self.assert_balances(45, 50)
+
+    def test_bad_input_moves_no_money(self) -> None:
+        for bad in [*BAD_NUMBERS, "0"]:
+            self.assertEqual(self.settle("order", bad), "bad order")
+        self.assertEqual(self.settle("order", 1, "declined"), "bad order")
+        self.assertEqual(self.names["settle"](self.payer, self.payer, "order", 1), "bad order")
+        for spoil in [self.store.set, self.store.rpush]:
+            spoil(f"account/{self.payee}", "1e3 lines")
+            self.assertRaises(redis.ResponseError, self.settle, "order", 1)
+            self.store.delete(f"account/{self.payee}")
+        self.assert_balances(100, 0)
+
+    def test_a_long_history_keeps_its_balance(self) -> None:
+        for order in range(100):
+            self.assertEqual(self.settle(str(order), 1), "paid")
+        self.assertEqual(self.settle("last", 1), "declined")
+        self.assert_balances(0, 100)
 
 
 if __name__ == "__main__":

@@ -245,6 +245,7 @@ impl Args {
         let plan = Plan {
             address,
             data: Data {
+                recipe: workload.recipe,
                 run: self.run_id.unwrap_or_else(rand::random),
                 session,
                 counter: if self.share_counter { 0 } else { session },

@@ -29,6 +29,18 @@ pub struct Data {
     /// Names the counter: the session, or zero if it is shared.
     pub counter: u32,
     pub value_bytes: usize,
+    pub recipe: Recipe,
+}
+
+/// Which script makes the payments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Recipe {
+    /// payment.lua, whose accounts each have a balance and a history.
+    #[default]
+    Payment,
+    /// ledger.lua, whose accounts are each one list.
+    Ledger,
 }
 
 impl Data {
@@ -131,7 +143,8 @@ mod tests {
     #[test]
     fn a_value_names_its_write_and_shows_any_damage() {
         for value_bytes in [1, 7, 8, 16, 300] {
-            let data = Data { run: 1, session: 2, counter: 2, value_bytes };
+            let data =
+                Data { run: 1, session: 2, counter: 2, value_bytes, recipe: Recipe::Payment };
             let id = data.id(3, 0x0405);
             let value = data.value(9, id);
             assert_eq!((value.len(), data.identify(9, &value)), (value_bytes, id));

@@ -56,7 +56,7 @@ impl Generator {
         });
         let history = history.transpose().context("can't create the history")?;
         let slots = plan.share(plan.concurrency, process) as usize;
-        let script = (plan.workload.mix.payment > 0).then_some(payment::SCRIPT);
+        let script = (plan.workload.mix.payment > 0).then_some(payment::script(plan.data.recipe));
         let mut flights = Flights::new(
             plan.address.connect(plan.data, script, process, slots).await?,
             process,
@@ -194,7 +194,7 @@ impl Generator {
         }
         let Flights { target, ledger, payments, mut log, .. } = self.flights;
         log.audits.push(ledger.audit(&*target, self.plan.data).await);
-        log.audits.push(payment::audit(&payments, &*target).await);
+        log.audits.push(payment::audit(&payments, &*target, self.plan.data.recipe).await);
         Ok(log)
     }
 

@@ -173,7 +173,13 @@ mod tests {
     use crate::bench::target::Request;
     use crate::history::Action;
 
-    const DATA: Data = Data { run: 1, session: 2, counter: 2, value_bytes: 8 };
+    const DATA: Data = Data {
+        run: 1,
+        session: 2,
+        counter: 2,
+        value_bytes: 8,
+        recipe: crate::bench::data::Recipe::Payment,
+    };
 
     #[derive(Default)]
     struct Store(BTreeMap<Vec<u8>, Vec<u8>>);

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 
-use super::data::MAX_KEYS;
+use super::data::{MAX_KEYS, Recipe};
 
 const MAX_WIDTH: u32 = 10_000;
 const MAX_LINES: u32 = 1_000;
@@ -35,6 +35,8 @@ pub struct Workload {
     /// Before payments, each customer has up to this many lines of history, and each merchant twice as many.
     #[serde(default)]
     pub history_lines: u32,
+    #[serde(default)]
+    pub recipe: Recipe,
     pub mix: Mix,
 }
 

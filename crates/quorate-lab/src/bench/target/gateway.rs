@@ -220,7 +220,10 @@ impl Job {
                         command(out, &[b"EXEC"]);
                     }
                     Request::Payment { from, id } => {
-                        send_words(out, &payment::command(Transfer { from, to: key, id }));
+                        send_words(
+                            out,
+                            &payment::command(data.recipe, Transfer { from, to: key, id }),
+                        );
                     }
                     Request::Swap { expected: None, new } => {
                         command(out, &[b"SET", name, &value(new), b"NX", b"GET"]);
