@@ -64,6 +64,13 @@ pub struct Top {
     pub state: State,
 }
 
+impl Top {
+    /// Whether it is not known to have been chosen.
+    pub fn is_open(&self) -> bool {
+        self.state != State::Final
+    }
+}
+
 /// What an acceptor has to say, apart from votes. Each session must get its notices in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {

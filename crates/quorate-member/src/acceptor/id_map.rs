@@ -1,7 +1,9 @@
 //! A hash table whose entries can be prefetched, which the standard one's can't.
 //!
-//! A write visits the acceptor five times, and its entries have left the processor's cache in between.
+//! A write visits the acceptor three times, and its entries have left the processor's cache in between.
 //! Asking for a whole batch's at once overlaps those trips to memory.
+
+use std::ops::Range;
 
 use ahash::RandomState;
 use prefetch_index::prefetch_index;
@@ -19,6 +21,13 @@ const AHEAD: usize = 4;
 struct Bucket {
     hash: u32,
     place: u32,
+}
+
+/// An id with its hash, which holds in every table that has the same seed.
+#[derive(Clone, Copy)]
+pub(super) struct Hashed {
+    pub(super) id: Id,
+    pub(super) hash: u32,
 }
 
 const EMPTY: Bucket = Bucket { hash: 0, place: u32::MAX };
@@ -67,10 +76,12 @@ impl<V> IdMap<V> {
         self.entries.len() - self.vacant.len()
     }
 
-    pub(super) fn hash(&self, id: &Id) -> u32 {
-        self.hasher.hash_one(u128::from_le_bytes(id.0)) as u32
+    #[inline]
+    pub(super) fn hashed(&self, id: Id) -> Hashed {
+        Hashed { id, hash: self.hasher.hash_one(u128::from_le_bytes(id.0)) as u32 }
     }
 
+    #[inline]
     fn wrap(&self, at: usize) -> usize {
         at & (self.buckets.len() - 1)
     }
@@ -89,52 +100,63 @@ impl<V> IdMap<V> {
     }
 
     #[inline]
-    fn find(&self, hash: u32, id: &Id) -> Result<usize, usize> {
-        self.search(hash, |place| self.entries[place].id == *id)
+    fn find(&self, Hashed { id, hash }: Hashed) -> Result<usize, usize> {
+        self.search(hash, |place| self.entries[place].id == id)
     }
 
     #[inline]
-    fn place(&self, id: &Id) -> Option<usize> {
-        (self.len() > 0).then_some(())?;
-        Some(self.buckets[self.find(self.hash(id), id).ok()?].place as usize)
+    fn place(&self, key: Hashed) -> Option<usize> {
+        Some(self.buckets[self.find(key).ok()?].place as usize)
     }
 
-    /// The first step of a hint that `id` is about to be looked up.
+    /// A hint that these keys are about to be looked up, if their entries have just been used.
     #[inline]
-    pub(super) fn prefetch_bucket(&self, id: &Id) {
-        prefetch_index(&self.buckets, self.wrap(self.hash(id) as usize));
+    pub(super) fn prefetch_buckets(&self, keys: &[Hashed]) {
+        keys.iter().for_each(|key| prefetch_index(&self.buckets, self.wrap(key.hash as usize)));
     }
 
-    /// The second step, which reads what the first has fetched.
+    /// The same for their entries too.
     #[inline]
-    pub(super) fn prefetch_entry(&self, id: &Id) {
-        if let Ok(at) = self.search(self.hash(id), |_| true) {
+    pub(super) fn prefetch(&self, keys: &[Hashed]) {
+        self.prefetch_buckets(keys);
+        for at in keys.iter().filter_map(|key| self.search(key.hash, |_| true).ok()) {
             self.prefetch_place(self.buckets[at].place);
         }
     }
 
+    #[inline]
     fn prefetch_place(&self, place: u32) {
         prefetch(&self.entries[place as usize]);
     }
 
     #[inline]
-    pub(super) fn get(&self, id: &Id) -> Option<&V> {
-        self.entries[self.place(id)?].value.as_ref()
+    pub(super) fn get(&self, key: Hashed) -> Option<&V> {
+        self.entries[self.place(key)?].value.as_ref()
     }
 
     #[inline]
-    pub(super) fn get_mut(&mut self, id: &Id) -> Option<&mut V> {
-        let place = self.place(id)?;
+    pub(super) fn get_mut(&mut self, key: Hashed) -> Option<&mut V> {
+        let place = self.place(key)?;
         self.entries[place].value.as_mut()
     }
 
     #[inline]
-    pub(super) fn get_or_insert_with(&mut self, id: Id, new: impl FnOnce() -> V) -> &mut V {
+    pub(super) fn insert(&mut self, key: Hashed, value: V) -> Option<V> {
+        self.entry(key).replace(value)
+    }
+
+    #[inline]
+    pub(super) fn get_or_insert_with(&mut self, key: Hashed, new: impl FnOnce() -> V) -> &mut V {
+        self.entry(key).get_or_insert_with(new)
+    }
+
+    /// The caller must leave a value in it.
+    #[inline]
+    fn entry(&mut self, key @ Hashed { id, hash }: Hashed) -> &mut Option<V> {
         if 2 * self.len() >= self.buckets.len() {
             self.grow();
         }
-        let hash = self.hash(&id);
-        let at = self.find(hash, &id).unwrap_or_else(|at| {
+        let at = self.find(key).unwrap_or_else(|at| {
             let place = self.vacant.pop().unwrap_or_else(|| {
                 self.entries.push(Entry { id, value: None });
                 self.entries.len() as u32 - 1
@@ -144,9 +166,10 @@ impl<V> IdMap<V> {
             self.buckets[at] = Bucket { hash, place };
             at
         });
-        self.entries[self.buckets[at].place as usize].value.get_or_insert_with(new)
+        &mut self.entries[self.buckets[at].place as usize].value
     }
 
+    #[cold]
     fn grow(&mut self) {
         let doubled = vec![EMPTY; 2 * self.buckets.len()];
         let old = std::mem::replace(&mut self.buckets, doubled);
@@ -156,8 +179,9 @@ impl<V> IdMap<V> {
         }
     }
 
-    pub(super) fn remove(&mut self, id: &Id) {
-        let Ok(mut hole) = self.find(self.hash(id), id) else { return };
+    #[inline]
+    pub(super) fn remove(&mut self, key: Hashed) {
+        let Ok(mut hole) = self.find(key) else { return };
         self.entries[self.buckets[hole].place as usize].value = None;
         self.vacant.push(self.buckets[hole].place);
         // Moves back the later buckets whose searches would have ended at the hole.
@@ -177,13 +201,22 @@ impl<V> IdMap<V> {
         if self.len() < self.entries.len() / 16 {
             let old = std::mem::replace(self, Self::with_hasher(self.hasher.clone()));
             for (id, value) in old.entries.into_iter().filter_map(|it| Some((it.id, it.value?))) {
-                self.get_or_insert_with(id, || value);
+                self.insert(self.hashed(id), value);
             }
         }
     }
 
+    /// How many places it has for entries. An entry keeps its place until the table shrinks.
+    pub(super) fn places(&self) -> usize {
+        self.entries.len()
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = (Id, &V)> {
-        self.entries.iter().filter_map(|it| Some((it.id, it.value.as_ref()?)))
+        self.in_places(0..self.places())
+    }
+
+    pub(super) fn in_places(&self, places: Range<usize>) -> impl Iterator<Item = (Id, &V)> {
+        self.entries[places].iter().filter_map(|it| Some((it.id, it.value.as_ref()?)))
     }
 }
 
@@ -203,16 +236,16 @@ mod tests {
         for step in 0..200_000 {
             let id = Id(rng.random_range(0..2000_u128).to_le_bytes());
             if rng.random_bool(if step / 20_000 % 2 == 0 { 0.7 } else { 0.01 }) {
-                *map.get_or_insert_with(id, || step) += 1;
+                *map.get_or_insert_with(map.hashed(id), || step) += 1;
                 *model.entry(id).or_insert(step) += 1;
             } else {
-                map.remove(&id);
+                map.remove(map.hashed(id));
                 model.remove(&id);
             }
             map.shrink();
             let other = Id(rng.random_range(0..2000_u128).to_le_bytes());
-            map.prefetch_entry(&other);
-            assert_eq!((map.get(&other), map.len()), (model.get(&other), model.len()));
+            map.prefetch(&[map.hashed(other)]);
+            assert_eq!((map.get(map.hashed(other)), map.len()), (model.get(&other), model.len()));
         }
         assert_eq!(BTreeMap::from_iter(map.iter().map(|(id, it)| (id, *it))), model);
         assert!(map.entries.len() < 200);

@@ -7,7 +7,7 @@
 //! | Part | Its state |
 //! |---|---|
 //! | `minimum` | The ceilings that the minimum ballot follows |
-//! | `tops` | The tops that are open or recent |
+//! | `tops`, `open` | The tops that are open or recent, and which of them have landed |
 //! | `id_map` | The hash table under `tops` and the active keys |
 //! | `queue` | One key's promises and waiting prepares |
 //! | `recent`, `headers` | Batches, replaced headers and certificates, for callers that race with writes |
@@ -16,16 +16,19 @@ mod api;
 mod headers;
 mod id_map;
 mod minimum;
+mod open;
 mod queue;
 mod recent;
 mod tops;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 pub use api::*;
-use id_map::IdMap;
+use id_map::{Hashed, IdMap};
 use minimum::Ceilings;
 use queue::{Deferred, Queue, Said, Scene, Waiter};
 use recent::{Place, Recent, Watches};
@@ -51,20 +54,14 @@ const TICK: Micros = 100 * MILLISECOND;
 const STATES_WAIT: Micros = 50 * MILLISECOND;
 /// How many keys are worth [prefetching](Acceptor::prefetch) together.
 pub const PREFETCHED: usize = 64;
-/// How many final tops leave the table in one poll.
-const FORGOTTEN_AT_ONCE: usize = 1024;
 /// So many queues of this length have room beyond the limit, so that a crowd on one key blocks no other.
 const SHORT_QUEUES: usize = 256;
 const SHORT_QUEUE: usize = 16;
 
-/// A key that has a promise, a waiter or a top that is not yet durable.
+/// A key that has a promise, a waiter or a watch.
 #[derive(Debug, Default)]
 struct Active {
     queue: Queue,
-    /// How many of its tops are on their way to the disk.
-    staged: usize,
-    /// Meanwhile, the top that the store shows, if the table had it.
-    durable: Option<Top>,
     watches: Option<Box<Watches>>,
 }
 
@@ -77,6 +74,7 @@ struct Load {
 }
 
 impl Load {
+    #[inline]
     fn of(active: &Active) -> Self {
         Self {
             prepares: active.queue.len(),
@@ -96,10 +94,21 @@ impl Load {
 #[derive(Debug, Default)]
 struct Pending {
     ceiling: Option<Ballot>,
-    tops: Vec<(Id, Top)>,
+    /// The keys whose tops came without a vote.
+    installed: Vec<Id>,
     acceptances: Vec<Acceptance>,
     /// The lowest ballot among those.
     lowest: Option<Ballot>,
+}
+
+/// A batch whose writes are being taken in.
+#[derive(Clone, Copy)]
+struct Arrival<'a> {
+    /// The writer's session, unless the batch came from a peer.
+    session: Option<SessionId>,
+    batch: &'a CheckedBatch,
+    /// Where it is among the recent ones, unless they had no room for it.
+    place: Option<Place>,
 }
 
 /// Promises ballots and accepts writes, for one namespace.
@@ -114,10 +123,6 @@ pub struct Acceptor {
     tops: Tops,
     active: IdMap<Active>,
     load: Load,
-    /// The keys to look at again once the minimum passes each ballot.
-    by_ballot: BTreeMap<Ballot, Vec<Id>>,
-    /// Those that it has passed while they were at rest. Their tops have yet to leave the table.
-    passed: Vec<Id>,
     /// When to look whether a key's turn has lapsed.
     lapses: BTreeSet<(Micros, Id)>,
     /// The keys with a prepare that waits for a ceiling to land.
@@ -126,13 +131,11 @@ pub struct Acceptor {
     offered: BTreeSet<Id>,
     last_recall: Recall,
     recent: Recent,
-    /// The tops that a batch is replacing. Their headers are fetched together.
-    replacing: Option<Vec<Place>>,
     changes: Changes,
     landed_at: Micros,
     staged: Pending,
-    /// How many tops and changes the last commit had. The next is likely to need as much room.
-    last_sizes: (usize, usize),
+    /// How many changes the last commit had. The next is likely to need as much room.
+    last_size: usize,
     in_flight: Option<Pending>,
     notices: Vec<Notice>,
     next_tick: Micros,
@@ -149,12 +152,6 @@ impl Acceptor {
         open: impl IntoIterator<Item = (Id, Top)>,
     ) -> Self {
         assert!(ceiling >= Ballot::first_of(Era::FIRST), "the ceiling is above all stored records");
-        let mut tops = Tops::new(seed);
-        for (id, top) in open {
-            assert!(top.rank.ballot < ceiling, "every top is below the ceiling");
-            tops.replace(id, top, None);
-            tops.review(id, ceiling, true);
-        }
         Self {
             settings,
             faults,
@@ -162,21 +159,18 @@ impl Acceptor {
             ceilings: Ceilings::new(ceiling),
             minimum: ceiling,
             opening: Ballot::ZERO,
-            tops,
+            tops: Tops::new(seed, ceiling, open),
             active: IdMap::new(seed),
             load: Load::default(),
-            by_ballot: BTreeMap::new(),
-            passed: Vec::new(),
             lapses: BTreeSet::new(),
             under_staged_ceiling: Vec::new(),
             offered: BTreeSet::new(),
             last_recall: Recall(0),
             recent: Recent::new(seed),
-            replacing: None,
             changes: Changes::default(),
             landed_at: 0,
             staged: Pending::default(),
-            last_sizes: (0, 0),
+            last_size: 0,
             in_flight: None,
             notices: Vec::new(),
             next_tick: 0,
@@ -209,50 +203,38 @@ impl Acceptor {
     /// [bound](Acceptor::unlisted_bound).
     #[inline]
     pub fn durable_top(&self, id: &Id) -> Option<Top> {
-        match self.active.get(id) {
-            Some(active) if active.staged > 0 => active.durable,
-            _ => self.tops.get(id),
-        }
+        self.tops.durable(self.hashed(id))
     }
 
-    /// If so, the store shows the key's latest top, and that is final. It is so for most keys that are at rest,
-    /// and needs no trip to memory.
+    /// Leaves out most of the keys that are *at rest*: the store shows the latest top, and that is final. It
+    /// takes up to [`MAX_ITEMS`](quorate_protocol::formats::batch::MAX_ITEMS), and needs no trip to memory.
+    pub fn restless(&self, ids: &[Id]) -> Bitmap {
+        let length = if self.tops.are_at_rest() { 0 } else { ids.len() };
+        Bitmap::from_fn(length, |at| self.tops.may_be_restless(self.hashed(&ids[at])))
+    }
+
+    /// Whether that leaves out this key.
     #[inline]
     pub fn is_surely_at_rest(&self, id: &Id) -> bool {
-        let is_idle = self.in_flight.iter().chain([&self.staged]).all(|it| it.tops.is_empty());
-        !self.tops.may_be_open(id) && (is_idle || self.staged_tops(id) == 0)
+        !self.tops.may_be_restless(self.hashed(id))
     }
 
     /// A hint that these keys' tops are about to be used.
-    pub fn prefetch_tops(&self, ids: impl Iterator<Item = Id> + Clone) {
-        ids.clone().for_each(|id| self.tops.prefetch_bucket(&id));
-        ids.for_each(|id| self.tops.entries.prefetch_entry(&id));
-    }
-
-    /// The same for their promises too.
-    pub fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
-        if self.tops.len() + self.active.len() == 0 {
-            return;
-        }
-        for id in ids.clone() {
-            self.tops.prefetch_bucket(&id);
-            self.active.prefetch_bucket(&id);
-        }
-        for id in ids {
-            self.tops.entries.prefetch_entry(&id);
-            self.active.prefetch_entry(&id);
+    pub fn prefetch(&self, ids: impl Iterator<Item = Id>) {
+        if !self.tops.is_empty() {
+            self.tops.prefetch(&self.hash_all(ids));
         }
     }
 
     /// How many of the key's tops have yet to land. The store may already show one of them.
     pub fn staged_tops(&self, id: &Id) -> usize {
-        self.active.get(id).map_or(0, |active| active.staged)
+        self.tops.staged(self.hashed(id))
     }
 
     /// The top that the store will show once everything staged is on disk.
     #[inline]
     pub fn latest_top(&self, id: &Id) -> Option<Top> {
-        self.tops.get(id)
+        self.tops.get(self.hashed(id))
     }
 
     /// The top that the store shows, if it was accepted so lately that it is still in memory. Sending
@@ -263,16 +245,16 @@ impl Acceptor {
 
     /// The same, if its batch came at `since` or later.
     pub fn fresh_write(&self, id: &Id, since: Micros) -> Option<Held> {
-        let write = self.recent.write(self.tops.place(id)?, since)?;
-        (self.staged_tops(id) == 0).then_some(write)
+        let (place, is_durable) = self.tops.place(self.hashed(id))?;
+        is_durable.then(|| self.recent.write(place, since))?
     }
 
     /// What a prepare that must wait is shown of `top`. Any higher ballot is above every promise given.
     ///
     /// So a write that absorbs a put was made after that began, and ends the writes that were signed before.
     pub fn bound_for_queued(&self, id: &Id, top: Rank) -> Rank {
-        let promised = self.active.get(id).map(|active| active.queue.promised());
-        let accepted = self.tops.get(id).map(|latest| latest.rank.ballot);
+        let promised = self.active(id).map(|active| active.queue.promised());
+        let accepted = self.latest_top(id).map(|latest| latest.rank.ballot);
         let highest = promised.into_iter().chain(accepted).fold(self.minimum, Ballot::max);
         Rank { ballot: top.ballot.max(highest), ..top }
     }
@@ -289,8 +271,7 @@ impl Acceptor {
 
     /// The keys whose tops are open and not yet overdue, about lowest first.
     pub fn open_above_minimum(&self) -> impl Iterator<Item = Id> {
-        let is_open = |id: &Id| self.tops.get(id).is_some_and(|top| top.state != State::Final);
-        self.by_ballot.values().flatten().copied().filter(is_open)
+        self.tops.open_above_minimum()
     }
 
     /// How many tops are open.
@@ -305,7 +286,7 @@ impl Acceptor {
 
     /// The key's highest write for which a writer has forwarded votes lately.
     pub fn certified(&self, id: &Id) -> Option<Arc<Certified>> {
-        self.active.get(id)?.watches.as_ref()?.certified(&self.recent)
+        self.active(id)?.watches.as_ref()?.certified(&self.recent)
     }
 
     /// The header of a top that was replaced lately, and those of its ancestors down to the first that
@@ -317,7 +298,7 @@ impl Acceptor {
     /// How many entries it holds in memory. They all go once writers are idle and no top is open.
     pub fn backlog(&self) -> usize {
         let Load { prepares, watches, deferred_bytes } = self.load;
-        let tables = self.tops.len() + self.active.len() + self.by_ballot.len() + self.recent.len();
+        let tables = self.tops.backlog() + self.active.len() + self.recent.len();
         tables + self.lapses.len() + prepares + watches + deferred_bytes
     }
 
@@ -331,9 +312,9 @@ impl Acceptor {
         self.now = now;
         self.recent.shed_half(now, &self.settings);
         let is_deferring =
-            |id: &Id| self.active.get(id).is_some_and(|it| it.queue.deferred_bytes() > 0);
+            |id: &Id| self.active(id).is_some_and(|it| it.queue.deferred_bytes() > 0);
         for id in Vec::from_iter(self.lapses.iter().map(|(_, id)| *id).filter(is_deferring)) {
-            self.change(id, |active, _, said| active.queue.refuse_deferred(said));
+            self.change(self.hashed(&id), |active, _, said| active.queue.refuse_deferred(said));
         }
     }
 
@@ -368,32 +349,28 @@ impl Acceptor {
 
     /// Refuses everything below `minimum` from now on, as far as the staged ceiling allows.
     pub fn raise_minimum(&mut self, minimum: Ballot) {
-        self.minimum = self.minimum.max(minimum.min(self.ceilings.staged()));
-        self.ceilings.forget_up_to(self.minimum);
-        while let Some(passed) = self.by_ballot.first_entry().filter(|it| *it.key() < self.minimum)
-        {
-            let mut ids = passed.remove();
-            let may_be_busy =
-                |id: &mut Id| self.tops.may_be_open(id) || self.active.get(id).is_some();
-            for ids in Vec::from_iter(ids.extract_if(.., may_be_busy)).chunks(PREFETCHED) {
-                self.prefetch(ids.iter().copied());
-                ids.iter().for_each(|id| self.review(*id));
-            }
-            self.passed.append(&mut ids);
+        let minimum = self.minimum.max(minimum.min(self.ceilings.staged()));
+        self.ceilings.forget_up_to(minimum);
+        if std::mem::replace(&mut self.minimum, minimum) == minimum {
+            return;
         }
-        self.forget_passed();
+        self.tops.raise_minimum(minimum);
+        let is_unmoved = |queue: &Queue| queue.holder() >= Some(minimum) && !queue.is_awaited();
+        let moved = self.active.iter().filter(|(_, active)| !is_unmoved(&active.queue));
+        for keys in self.hash_all(moved.map(|(id, _)| id)).chunks(PREFETCHED) {
+            self.tops.prefetch(keys);
+            keys.iter().for_each(|key| self.review(*key));
+        }
+        // A busy table is nearly empty between two columns, and would only have to grow again.
+        if !self.tops.has_openings() || self.active.places() > self.settings.waiters / 4 {
+            self.active.shrink();
+        }
+        self.sweep();
     }
 
-    /// Takes some final tops out of the table. A second's writes at once would hold up requests.
-    fn forget_passed(&mut self) {
-        let due = self.passed.split_off(self.passed.len().saturating_sub(FORGOTTEN_AT_ONCE));
-        for ids in due.chunks(PREFETCHED) {
-            self.prefetch_tops(ids.iter().copied());
-            ids.iter().for_each(|id| self.review(*id));
-        }
-        if self.passed.is_empty() {
-            self.passed.shrink_to_fit();
-        }
+    fn sweep(&mut self) {
+        self.tops.sweep(self.now);
+        self.keep_headers();
     }
 
     /// Answers a prepare at once, with its verdict and the key's tail. If it must wait, notices follow.
@@ -406,46 +383,69 @@ impl Acceptor {
         id: Id,
         prepare: Prepare,
     ) -> (Verdict, Ballot) {
+        let key = self.hashed(&id);
         self.now = now;
-        let Prepare { ballot, turn, is_urgent } = prepare;
+        (self.promise(session, key, &prepare), self.tail(key))
+    }
+
+    /// The same for the `wanted` keys of a column. It reports each that gets no promise, by its index.
+    pub fn prepare_all(
+        &mut self,
+        now: Micros,
+        (session, prepare): (SessionId, &Prepare),
+        (ids, wanted): (&[Id], Bitmap),
+        mut unpromised: impl FnMut(usize, (Verdict, Ballot)),
+    ) {
+        self.now = now;
+        let keys = self.hash_all(wanted.iter().map(|at| ids[at]));
+        self.active.prefetch_buckets(&keys);
+        self.tops.prefetch(&keys);
+        for (at, key) in wanted.iter().zip(keys) {
+            match self.promise(session, key, prepare) {
+                Verdict::Promised => {}
+                verdict => unpromised(at, (verdict, self.tail(key))),
+            }
+        }
+    }
+
+    #[inline]
+    fn promise(&mut self, session: SessionId, key: Hashed, prepare: &Prepare) -> Verdict {
+        let Prepare { ballot, turn, is_urgent } = *prepare;
         let Settings { shortest_turn, longest_turn, waiters, .. } = self.settings;
         if ballot >= self.ceilings.staged() {
-            return (Verdict::Uncovered, self.tail(&id));
+            return Verdict::Uncovered;
         }
-        let is_crowded = match self.active.get(&id) {
+        let is_crowded = match self.active.get(key) {
             None => self.active.len() >= waiters,
             Some(active) if active.queue.len() < SHORT_QUEUE => {
                 self.load.prepares >= waiters + SHORT_QUEUE * SHORT_QUEUES
             }
             Some(_) => self.load.prepares >= waiters,
         };
-        if is_crowded || !self.has_room(&id, is_urgent) {
-            return (Verdict::Busy, self.tail(&id));
+        if is_crowded || !self.has_room(key, is_urgent) {
+            return Verdict::Busy;
         }
         let waiter =
             Waiter { session, length: Micros::from(turn).clamp(shortest_turn, longest_turn) };
         let verdict = self
-            .change(id, |active, scene, said| active.queue.prepare(ballot, waiter, scene, said));
-        if verdict != Verdict::Preempted {
-            self.review_after(ballot, id);
-        }
+            .change(key, |active, scene, said| active.queue.prepare(ballot, waiter, scene, said));
         if verdict == Verdict::Queued && ballot >= self.ceilings.durable() {
-            self.under_staged_ceiling.push(id);
+            self.under_staged_ceiling.push(key.id);
         }
-        (verdict, self.tail(&id))
+        verdict
     }
 
     /// Takes back the promise that `recall` asked for.
     pub fn hand_back(&mut self, now: Micros, session: SessionId, id: Id, recall: Recall) {
         self.now = now;
-        self.change(id, |active, _, _| active.queue.hand_back(session, recall));
+        self.change(self.hashed(&id), |active, _, _| active.queue.hand_back(session, recall));
     }
 
     /// Releases a ballot's promise or place. A session's end releases nothing, since its writer may
     /// have signed.
     pub fn leave(&mut self, now: Micros, session: SessionId, id: Id, ballot: Ballot) {
         self.now = now;
-        self.change(id, |active, _, _| active.queue.leave(session, ballot));
+        self.change(self.hashed(&id), |active, _, _| active.queue.leave(session, ballot));
     }
 
     /// Takes in the `wanted` writes of a batch, from its writer's session or from a peer. Returns those
@@ -462,16 +462,16 @@ impl Acceptor {
         self.recent.expire(now, &self.settings);
         let wanted = wanted & Bitmap::all(batch.writes().len());
         let mut accepted = Bitmap::EMPTY;
-        let (tops, changes) = take(&mut self.last_sizes);
-        self.staged.tops.reserve(tops.max(wanted.len()));
-        self.changes.keys.reserve(changes.max(wanted.len()));
-        for indexes in Vec::from_iter(wanted.iter()).chunks(PREFETCHED) {
-            self.prefetch(indexes.iter().map(|index| batch.writes()[*index].key().id));
-            self.replacing = Some(Vec::with_capacity(indexes.len()));
-            let admitted = indexes.iter().filter(|index| self.admit(session, batch, **index));
-            admitted.for_each(|index| accepted.insert(*index));
-            self.recent.keep_headers(now, &self.replacing.take().unwrap_or_default());
+        self.changes.keys.reserve(take(&mut self.last_size).max(wanted.len()));
+        let arrival = Arrival { session, batch, place: self.recent.place(&batch.root()) };
+        for part in wanted.chunks() {
+            let keys = self.hash_all(part.iter().map(|index| batch.writes()[index].key().id));
+            self.active.prefetch(&keys);
+            self.tops.prefetch(&keys);
+            let admitted = part.iter().zip(keys).filter(|&(at, key)| self.admit(arrival, at, key));
+            admitted.for_each(|(index, _)| accepted.insert(index));
         }
+        self.keep_headers();
         self.vote(session, batch, accepted);
         accepted
     }
@@ -482,12 +482,13 @@ impl Acceptor {
         if self.load.watches >= self.settings.waiters {
             return;
         }
-        let answer = self.change_with_recent(id, |active, scene, _, recent| {
+        let key = self.hashed(&id);
+        let answer = self.change_with_recent(key, |active, scene, _, recent| {
             let watches = active.watches.get_or_insert_default();
             watches.wanted_until = scene.now + SECOND;
             watches.watch(recent, session, least)
         });
-        let top = self.tops.place(&id).and_then(|place| self.recent.write(place, 0));
+        let top = self.tops.place(key).and_then(|(place, _)| self.recent.write(place, 0));
         let top = || match top.filter(|top| top.header().ballot >= least)? {
             Held::Batched(batch, _) => self.recent.want_votes(batch.root()),
             Held::Loose(_) => None,
@@ -499,7 +500,7 @@ impl Acceptor {
     pub fn learn_votes(&mut self, votes: &BatchVotes) {
         let Some(batch) = self.recent.batch(&votes.root).cloned() else { return };
         let is_watched = |index: &usize| {
-            self.active.get(&batch.writes()[*index].key().id).is_some_and(|it| it.watches.is_some())
+            self.active(&batch.writes()[*index].key().id).is_some_and(|it| it.watches.is_some())
         };
         let watched = (0..batch.writes().len()).filter(is_watched).collect();
         for (index, sets) in votes.by_write(batch.tree(), watched) {
@@ -512,8 +513,8 @@ impl Acceptor {
             let (key, chosen) = (*write.key(), write.link().clone());
             let certificate = Certificate::new(votes.epoch, key, chosen, sets);
             let mut served = Vec::new();
-            let place = self.recent.place(&write).expect("its batch is kept");
-            self.change_with_recent(key.id, |active, _, _, recent| {
+            let place = self.recent.place(&votes.root).expect("its batch is kept").at(index);
+            self.change_with_recent(self.hashed(&key.id), |active, _, _, recent| {
                 active.watches.get_or_insert_default().certify(
                     certificate,
                     (recent, place),
@@ -532,20 +533,42 @@ impl Acceptor {
         let rank = write.as_ref().map_or(Rank::ABSENT, |write| write.rank());
         let is_covered = rank.ballot < self.ceilings.staged();
         if is_covered {
-            self.stage_top(id, write, state);
-            if rank.ballot >= self.minimum {
-                self.review_after(rank.ballot, id);
-            }
-            self.review(id);
+            let place = match &write {
+                Some(Held::Batched(batch, at)) => {
+                    self.recent.place(&batch.root()).map(|it| it.at(*at))
+                }
+                _ => None,
+            };
+            let key = self.hashed(&id);
+            self.stage_top(key, Top { rank, state }, write, place);
+            self.staged.installed.push(id);
+            self.review(key);
+            self.keep_headers();
         }
         is_covered
     }
 
     /// Notes that a write was chosen. Returns whether it is the key's latest top, and was open.
     pub fn make_final(&mut self, id: Id, fingerprint: Fingerprint) -> bool {
-        let is_open = |top: &Top| top.rank.fingerprint == fingerprint && top.state != State::Final;
-        let open = self.tops.get(&id).filter(is_open);
-        open.inspect(|top| self.set_state(id, top.rank, State::Final)).is_some()
+        let was_open = self.set_state(self.hashed(&id), fingerprint, State::Final);
+        self.keep_headers();
+        was_open
+    }
+
+    /// The same for the `chosen` writes of a batch. Returns the others, which were no open tops.
+    pub fn make_all_final(&mut self, writes: &[(Id, Rank)], chosen: Bitmap) -> Bitmap {
+        let mut others = Bitmap::EMPTY;
+        for part in chosen.chunks() {
+            let keys = self.hash_all(part.iter().map(|index| writes[index].0));
+            self.tops.prefetch(&keys);
+            for (index, key) in part.iter().zip(keys) {
+                if !self.set_state(key, writes[index].1.fingerprint, State::Final) {
+                    others.insert(index);
+                }
+            }
+        }
+        self.keep_headers();
+        others
     }
 
     /// The tops on its disk that it has accepted, and does not know to be final.
@@ -564,8 +587,8 @@ impl Acceptor {
     /// followed an accept may be lost, and a new vote could complete a quorum behind that promise's back.
     pub fn disown_accepts(&mut self) {
         for id in self.tops.in_state(State::Accepted) {
-            let top = self.tops.get(&id).expect("it was just listed");
-            self.set_state(id, top.rank, State::Copied);
+            let top = self.latest_top(&id).expect("it was just listed");
+            self.set_state(self.hashed(&id), top.rank.fingerprint, State::Copied);
         }
     }
 
@@ -576,15 +599,16 @@ impl Acceptor {
 
     /// Whether a commit is needed at once.
     pub fn wants_commit(&self) -> bool {
-        let Pending { ceiling, tops, acceptances, .. } = &self.staged;
-        ceiling.is_some() || !tops.is_empty() || !acceptances.is_empty()
+        let Pending { ceiling, acceptances, .. } = &self.staged;
+        ceiling.is_some() || self.tops.has_uncommitted() || !acceptances.is_empty()
     }
 
     /// Hands over what the next commit must hold. One is in flight at a time, and is retried until it lands.
     pub fn take_changes(&mut self) -> Changes {
         assert!(self.in_flight.is_none(), "one commit is in flight at a time");
         let (staged, changes) = (take(&mut self.staged), take(&mut self.changes));
-        self.last_sizes = (staged.tops.len(), changes.keys.len());
+        self.last_size = changes.keys.len();
+        self.tops.begin_commit();
         self.in_flight = Some(staged);
         changes
     }
@@ -593,27 +617,22 @@ impl Acceptor {
     /// Peers must get those receipts before a [minimum](Acceptor::minimum) that is read after this.
     pub fn landed(&mut self, now: Micros) -> Vec<Acceptance> {
         (self.now, self.landed_at) = (now, now);
-        let Pending { ceiling, tops, mut acceptances, .. } =
+        let Pending { ceiling, installed: mut awaited, mut acceptances, .. } =
             self.in_flight.take().expect("a commit is in flight");
         if let Some(ceiling) = ceiling {
             self.ceilings.landed(now, ceiling);
             let waiting = take(&mut self.under_staged_ceiling);
-            waiting.iter().for_each(|id| self.review(*id));
+            waiting.iter().for_each(|id| self.review(self.hashed(id)));
             if self.staged.ceiling.is_some() {
                 self.under_staged_ceiling = waiting;
             }
         }
         for acceptance in &mut acceptances {
-            self.note_rivals(acceptance);
+            self.note_rivals(acceptance, &mut awaited);
         }
-        for tops in tops.chunks(PREFETCHED) {
-            self.prefetch(tops.iter().map(|(id, _)| *id));
-            for &(id, top) in tops {
-                self.change(id, |active, _, _| {
-                    (active.staged, active.durable) = (active.staged - 1, Some(top))
-                });
-            }
-        }
+        self.tops.landed();
+        awaited.iter().for_each(|id| self.review(self.hashed(id)));
+        self.keep_headers();
         acceptances
     }
 
@@ -622,9 +641,9 @@ impl Acceptor {
         self.now = now;
         while let Some(&(at, id)) = self.lapses.first().filter(|(at, _)| *at <= now) {
             self.lapses.remove(&(at, id));
-            self.review(id);
+            self.review(self.hashed(&id));
         }
-        self.forget_passed();
+        self.sweep();
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.follow_ceiling();
@@ -645,8 +664,11 @@ impl Acceptor {
         let tick = ceiling.into_iter().chain(memory).min().map(|due| due.max(self.next_tick));
         let said = (!self.notices.is_empty()).then_some(0);
         let lapse = self.lapses.first().map(|(at, _)| *at);
-        let passed = (!self.passed.is_empty()).then_some(self.now + MILLISECOND);
-        [tick, said, lapse, passed].into_iter().flatten().min().unwrap_or(Micros::MAX)
+        [tick, said, lapse, self.tops.sweep_due()]
+            .into_iter()
+            .flatten()
+            .min()
+            .unwrap_or(Micros::MAX)
     }
 
     /// Raises the minimum to an old ceiling. It waits a while for a writer that still has its turn.
@@ -654,23 +676,16 @@ impl Acceptor {
         let Settings { minimum_lag, longest_turn, .. } = self.settings;
         let Some(due) = self.ceilings.before(self.now, minimum_lag) else { return };
         let forced = self.ceilings.before(self.now, minimum_lag + longest_turn).unwrap_or_default();
-        let is_held = |ballot: Ballot, id: &Id| {
-            self.active.get(id).is_some_and(|active| active.queue.is_held_by(ballot, self.now))
-        };
-        let mut passed = self.by_ballot.range(forced..due);
-        let held = passed.find(|(ballot, ids)| ids.iter().any(|id| is_held(**ballot, id)));
-        self.raise_minimum(held.map_or(due, |(ballot, _)| *ballot));
-        self.tops.shrink();
-        if self.by_ballot.is_empty() {
-            self.active.shrink();
-        }
+        let held = self.active.iter().filter_map(|(_, it)| it.queue.lowest_held(forced, self.now));
+        self.raise_minimum(held.fold(due, Ballot::min));
     }
 
     /// Whether a write of the key may become an open one. One that replaces an open top adds none.
-    fn has_room(&self, id: &Id, is_urgent: bool) -> bool {
+    #[inline]
+    fn has_room(&self, key: Hashed, is_urgent: bool) -> bool {
         self.tops.open() < self.settings.open_writes << usize::from(is_urgent)
-            || self.tops.get(id).is_some_and(|top| top.state != State::Final)
-            || is_urgent && self.offered.contains(id)
+            || self.tops.get(key).is_some_and(|top| top.is_open())
+            || is_urgent && self.offered.contains(&key.id)
     }
 
     /// Keeps room for the write that decides a key. Without it, members that are each full of other open
@@ -687,25 +702,34 @@ impl Acceptor {
         self.offered.clear();
     }
 
-    /// Has the key looked at again once the minimum passes `ballot`.
-    fn review_after(&mut self, ballot: Ballot, id: Id) {
-        match self.by_ballot.last_entry().filter(|last| *last.key() == ballot) {
-            Some(last) => last.into_mut().push(id),
-            None => self.by_ballot.entry(ballot).or_default().push(id),
-        }
+    #[inline]
+    fn hashed(&self, id: &Id) -> Hashed {
+        self.tops.hashed(*id)
     }
 
-    fn tail(&self, id: &Id) -> Ballot {
-        let asked = self.active.get(id).map(|active| active.queue.tail());
-        let top = self.tops.get(id).map(|top| top.rank.ballot);
+    #[inline]
+    fn hash_all(&self, ids: impl Iterator<Item = Id>) -> SmallVec<[Hashed; PREFETCHED]> {
+        ids.map(|id| self.hashed(&id)).collect()
+    }
+
+    #[inline]
+    fn active(&self, id: &Id) -> Option<&Active> {
+        self.active.get(self.hashed(id))
+    }
+
+    fn tail(&self, key: Hashed) -> Ballot {
+        let asked = self.active.get(key).map(|active| active.queue.tail());
+        let top = self.tops.get(key).map(|top| top.rank.ballot);
         asked.into_iter().chain(top).fold(self.minimum.max(self.opening), Ballot::max)
     }
 
     /// Accepts one write if it may. Otherwise it defers the write, or tells the writer why not.
-    fn admit(&mut self, session: Option<SessionId>, batch: &CheckedBatch, index: usize) -> bool {
-        let write = Held::Batched(batch.clone(), index);
-        let (id, rank) = (write.key().id, write.rank());
-        let (top, queue) = (self.tops.get(&id), self.active.get(&id).map(|active| &active.queue));
+    #[inline]
+    fn admit(&mut self, arrival: Arrival, index: usize, key: Hashed) -> bool {
+        let Arrival { session, batch, place } = arrival;
+        let rank = batch.writes()[index].rank();
+        let top = self.tops.latest(key).map(|(top, _)| top);
+        let queue = self.active.get(key).map(|active| &active.queue);
         let holder = queue.and_then(Queue::holder);
         let is_preempted = rank.ballot < self.minimum
             || queue.is_some_and(|queue| queue.forbids(rank.ballot))
@@ -719,30 +743,26 @@ impl Acceptor {
                 self.load.deferred_bytes + batch.weight() <= self.settings.deferred_bytes;
             if let Some(session) = session.filter(|_| has_room) {
                 let deferred = Deferred { session, batch: batch.clone(), index };
-                self.change(id, |active, _, said| active.queue.defer(deferred, said));
+                self.change(key, |active, _, said| active.queue.defer(deferred, said));
                 return false;
             }
             Verdict::Preempted
-        } else if holder == Some(rank.ballot) || self.has_room(&id, false) {
-            self.hold(write, top, holder);
+        } else if holder == Some(rank.ballot) || self.has_room(key, false) {
+            let (is_active, lowest) = (queue.is_some(), &mut self.staged.lowest);
+            *lowest = Some(lowest.map_or(rank.ballot, |it| it.min(rank.ballot)));
+            if !top.is_some_and(|top| top.rank == rank && top.state >= State::Accepted) {
+                let (write, state) = (Held::Batched(batch.clone(), index), State::Accepted);
+                self.stage_top(key, Top { rank, state }, Some(write), place.map(|it| it.at(index)));
+            }
+            if is_active {
+                self.change(key, |active, _, _| active.queue.accepted(rank.ballot));
+            }
             return true;
         } else {
             Verdict::Busy
         };
-        self.say(id, session.map(|session| (session, rank.ballot, refusal)));
+        self.say(key, session.map(|session| (session, rank.ballot, refusal)));
         false
-    }
-
-    fn hold(&mut self, write: Held, top: Option<Top>, holder: Option<Ballot>) {
-        let (id, rank) = (write.key().id, write.rank());
-        if holder != Some(rank.ballot) {
-            self.review_after(rank.ballot, id);
-        }
-        self.staged.lowest = Some(self.staged.lowest.map_or(rank.ballot, |it| it.min(rank.ballot)));
-        if !top.is_some_and(|top| top.rank == rank && top.state >= State::Accepted) {
-            self.stage_top(id, Some(write), State::Accepted);
-        }
-        self.change(id, |active, _, _| active.queue.accepted(rank.ballot));
     }
 
     fn vote(&mut self, session: Option<SessionId>, batch: &CheckedBatch, accepted: Bitmap) {
@@ -752,109 +772,121 @@ impl Acceptor {
         }
     }
 
-    /// Tells a writer which of its keys others want, and asks for its votes if they wait for those.
-    fn note_rivals(&mut self, acceptance: &mut Acceptance) {
-        self.prefetch(acceptance.batch.writes().iter().map(|write| write.key().id));
-        for index in acceptance.accepted.iter() {
-            let write = &acceptance.batch.writes()[index];
-            let Some(Active { queue, watches, .. }) = self.active.get(&write.key().id) else {
-                continue;
-            };
-            if queue.tail() > write.header().ballot {
-                acceptance.tails.push((index, queue.tail()));
+    /// Tells a writer which of its keys others want, and asks for its votes if they wait for those. It adds
+    /// the active keys to `awaited`.
+    fn note_rivals(&mut self, acceptance: &mut Acceptance, awaited: &mut Vec<Id>) {
+        let Acceptance { batch, accepted, tails, .. } = acceptance;
+        for part in accepted.chunks().filter(|_| self.active.len() > 0) {
+            let keys = self.hash_all(part.iter().map(|index| batch.writes()[index].key().id));
+            self.active.prefetch_buckets(&keys);
+            for (index, key) in part.iter().zip(keys) {
+                let Some(Active { queue, watches }) = self.active.get(key) else { continue };
+                awaited.push(key.id);
+                if queue.tail() > batch.writes()[index].header().ballot {
+                    tails.push((index, queue.tail()));
+                }
+                if watches.as_ref().is_some_and(|it| it.len() > 0 || self.now < it.wanted_until) {
+                    self.notices.extend(self.recent.want_votes(batch.root()));
+                }
             }
-            if watches.as_ref().is_some_and(|it| it.len() > 0 || self.now < it.wanted_until) {
-                self.notices.extend(self.recent.want_votes(acceptance.batch.root()));
-            }
         }
     }
 
-    fn stage_top(&mut self, id: Id, write: Option<Held>, state: State) {
-        let top = Top { rank: write.as_ref().map_or(Rank::ABSENT, |write| write.rank()), state };
-        let place = write.as_ref().and_then(|write| self.recent.place(write));
-        let (old, replaced) = self.tops.replace(id, top, place).unzip();
-        let active = self.active.get_or_insert_with(id, Active::default);
-        if active.staged == 0 {
-            active.durable = old;
+    #[inline]
+    fn stage_top(&mut self, key: Hashed, top: Top, write: Option<Held>, place: Option<Place>) {
+        let old = self.tops.stage(key, top, place).map(|old| old.rank.ballot);
+        // The old top stood in for the promises up to its ballot, and a lower one does not.
+        if let Some(old) = old.filter(|old| *old > top.rank.ballot) {
+            self.active.get_or_insert_with(key, Active::default).queue.bind(old);
         }
-        active.staged += 1;
-        // The old top stood in for the promises up to its ballot, and the new one may be lower.
-        active.queue.bind(old.map_or(Ballot::ZERO, |old| old.rank.ballot));
-        match &mut self.replacing {
-            Some(places) => places.extend(replaced.flatten()),
-            None => self.recent.keep_headers(self.now, replaced.flatten().as_slice()),
-        }
-        self.staged.tops.push((id, top));
-        self.changes.keys.push((id, Change::Top(write, state)));
+        self.changes.keys.push((key.id, Change::Top(write, top.state)));
     }
 
-    fn set_state(&mut self, id: Id, Rank { ballot, fingerprint }: Rank, state: State) {
-        self.tops.set_state(id, state);
-        self.changes.keys.push((id, Change::State(fingerprint, state)));
-        if ballot < self.minimum {
-            self.review_top(id, self.staged_tops(&id) == 0);
+    /// Returns whether the key's latest top was open, and has this fingerprint.
+    #[inline]
+    fn set_state(&mut self, key: Hashed, fingerprint: Fingerprint, state: State) -> bool {
+        let was_open = self.tops.restate(key, fingerprint, state);
+        if was_open {
+            self.changes.keys.push((key.id, Change::State(fingerprint, state)));
         }
+        was_open
     }
 
-    fn review(&mut self, id: Id) {
-        match self.active.get(&id).is_some() {
-            true => self.change(id, |_, _, _| ()),
-            false => self.review_top(id, true),
-        }
+    /// Keeps the headers of the tops that have been replaced. The write that replaces a top can't find its
+    /// header once that has left the table, so it is kept then.
+    fn keep_headers(&mut self) {
+        self.recent.keep_headers(self.now, &mut self.tops.gone);
     }
 
-    /// The write that replaces a top can't find its header once that has left the table, so it is kept then.
-    fn review_top(&mut self, id: Id, is_durable: bool) {
-        let left = self.tops.review(id, self.minimum, is_durable);
-        self.recent.keep_headers(self.now, left.as_slice());
+    fn review(&mut self, key: Hashed) {
+        if self.active.get(key).is_some() {
+            self.change(key, |_, _, _| ());
+        }
     }
 
     /// Edits a key, serves its queue, and forgets what the minimum or its top now stands in for.
-    fn change<T>(&mut self, id: Id, edit: impl FnOnce(&mut Active, &Scene, &mut Said) -> T) -> T {
-        self.change_with_recent(id, |active, scene, said, _| edit(active, scene, said))
+    #[inline]
+    fn change<T>(
+        &mut self,
+        key: Hashed,
+        edit: impl FnOnce(&mut Active, &Scene, &mut Said) -> T,
+    ) -> T {
+        self.change_with_recent(key, |active, scene, said, _| edit(active, scene, said))
     }
 
+    #[inline]
     fn change_with_recent<T>(
         &mut self,
-        id: Id,
+        key: Hashed,
         edit: impl FnOnce(&mut Active, &Scene, &mut Said, &Recent) -> T,
     ) -> T {
-        let top = self.tops.get(&id).map_or(Ballot::ZERO, |top| top.rank.ballot);
-        let (active, mut said) = (self.active.get_or_insert_with(id, Active::default), Said::new());
+        let latest = self.tops.latest(key).map(|(top, is_durable)| (top.rank.ballot, is_durable));
+        let (top, is_durable) = latest.unwrap_or((Ballot::ZERO, true));
+        let (active, mut said) =
+            (self.active.get_or_insert_with(key, Active::default), Said::new());
         let (now, minimum, ceiling) = (self.now, self.minimum, self.ceilings.durable());
-        let mut scene = Scene { now, minimum, ceiling, top, is_durable: active.staged == 0 };
+        let scene = Scene { now, minimum, ceiling, top, is_durable };
         let before = Load::of(active);
         let result = edit(active, &scene, &mut said, &self.recent);
-        scene.is_durable = active.staged == 0;
         let freed = active.queue.end_turn(&scene, &mut said);
         if freed.is_none() {
             active.queue.serve(&scene, &mut self.last_recall, &mut said);
         }
-        self.lapses.extend(active.queue.lapses_at().map(|at| (at, id)));
-        let is_watched = active.watches.is_some() && scene.top >= scene.minimum;
-        if scene.is_durable && active.queue.is_idle(&scene) && !is_watched {
+        if let Some(at) = active.queue.lapses_at() {
+            self.lapses.insert((at, key.id));
+        }
+        let is_watched = active.watches.is_some() && top >= minimum;
+        // The vote for the top will name that rival.
+        let has_had_rival = !is_durable && active.queue.tail() > top;
+        if active.queue.is_idle(&scene) && !is_watched && !has_had_rival {
             self.load.exchange(before, Load::default());
-            self.active.remove(&id);
+            self.active.remove(key);
         } else {
             self.load.exchange(before, Load::of(active));
         }
-        if top < minimum {
-            self.review_top(id, scene.is_durable);
+        if !said.is_empty() {
+            self.say(key, said);
         }
-        self.say(id, said);
-        if let Some(Deferred { session, batch, index }) = freed {
-            let accepted = self.admit(Some(session), &batch, index).then_some(index);
-            self.vote(Some(session), &batch, accepted.into_iter().collect());
-            self.review(id);
+        if let Some(deferred) = freed {
+            self.admit_deferred(key, deferred);
         }
         result
     }
 
-    fn say(&mut self, id: Id, said: impl IntoIterator<Item = (SessionId, Ballot, Verdict)>) {
-        let mut tail = None;
-        for (session, ballot, verdict) in said {
-            let tail = *tail.get_or_insert_with(|| self.tail(&id));
-            self.notices.push(Notice::Verdict { session, id, ballot, verdict, tail });
-        }
+    #[cold]
+    fn admit_deferred(&mut self, key: Hashed, Deferred { session, batch, index }: Deferred) {
+        let (session, place) = (Some(session), self.recent.place(&batch.root()));
+        let accepted = self.admit(Arrival { session, batch: &batch, place }, index, key);
+        self.vote(session, &batch, accepted.then_some(index).into_iter().collect());
+        self.review(key);
+        self.keep_headers();
+    }
+
+    #[cold]
+    fn say(&mut self, key: Hashed, said: impl IntoIterator<Item = (SessionId, Ballot, Verdict)>) {
+        let (id, tail) = (key.id, self.tail(key));
+        let notice =
+            |(session, ballot, verdict)| Notice::Verdict { session, id, ballot, verdict, tail };
+        self.notices.extend(said.into_iter().map(notice));
     }
 }

@@ -115,6 +115,7 @@ impl Queue {
     }
 
     /// The bytes that a waiting write keeps in memory.
+    #[inline]
     pub(super) fn deferred_bytes(&self) -> usize {
         self.deferred.as_ref().map_or(0, |deferred| deferred.batch.weight())
     }
@@ -125,6 +126,7 @@ impl Queue {
     }
 
     /// The ballot that has the turn.
+    #[inline]
     pub(super) fn holder(&self) -> Option<Ballot> {
         self.turn.map(|turn| turn.ballot)
     }
@@ -134,11 +136,11 @@ impl Queue {
         self.binding.max(self.holder().unwrap_or_default())
     }
 
-    /// Whether `ballot` waits for the turn, or has it and its time is not up.
-    pub(super) fn is_held_by(&self, ballot: Ballot, now: Micros) -> bool {
-        self.turn
-            .is_some_and(|turn| turn.ballot == ballot && now < self.end_of(turn).max(turn.ends))
-            || self.waiters.contains_key(&ballot)
+    /// The lowest ballot from `least` on that waits for the turn, or has it and its time is not up.
+    pub(super) fn lowest_held(&self, least: Ballot, now: Micros) -> Option<Ballot> {
+        let turn = self.turn.filter(|turn| now < self.end_of(*turn).max(turn.ends));
+        let holder = turn.map(|turn| turn.ballot).filter(|ballot| *ballot >= least);
+        holder.into_iter().chain(self.waiters.range(least..).next().map(|it| *it.0)).min()
     }
 
     fn end_of(&self, turn: Turn) -> Micros {
@@ -155,11 +157,13 @@ impl Queue {
     }
 
     /// When the turn lapses. It does so only while somebody waits.
+    #[inline]
     pub(super) fn lapses_at(&self) -> Option<Micros> {
         self.turn.filter(|_| self.is_awaited()).map(|turn| self.end_of(turn))
     }
 
     /// Whether nothing is lost if it is forgotten, since the minimum or the top stands in for it.
+    #[inline]
     pub(super) fn is_idle(&self, scene: &Scene) -> bool {
         self.turn.is_none()
             && self.waiters.is_empty()
@@ -168,6 +172,7 @@ impl Queue {
     }
 
     /// Whether a promise that binds forbids a write at `ballot`.
+    #[inline]
     pub(super) fn forbids(&self, ballot: Ballot) -> bool {
         ballot < self.binding
     }
@@ -177,11 +182,13 @@ impl Queue {
         self.binding = self.binding.max(ballot);
     }
 
+    #[inline]
     fn is_passed(&self, ballot: Ballot, scene: &Scene) -> bool {
         ballot < scene.minimum || ballot <= scene.top.max(self.binding)
     }
 
     /// Takes in a prepare. It gets a verdict now, and [`Queue::serve`] may give it more.
+    #[inline]
     pub(super) fn prepare(
         &mut self,
         ballot: Ballot,
@@ -272,6 +279,7 @@ impl Queue {
     }
 
     /// A write at `ballot` has been accepted, which uses up its writer's promise or place.
+    #[inline]
     pub(super) fn accepted(&mut self, ballot: Ballot) {
         assert!(self.binding <= ballot && self.holder() <= Some(ballot), "a promise is kept");
         self.turn.take_if(|turn| turn.ballot == ballot);
@@ -279,6 +287,7 @@ impl Queue {
     }
 
     /// Ends a turn that has been passed or has lapsed. Returns a write that no longer has to wait.
+    #[inline]
     pub(super) fn end_turn(&mut self, scene: &Scene, said: &mut Said) -> Option<Deferred> {
         if let Some(turn) = self.turn.filter(|turn| self.is_passed(turn.ballot, scene)) {
             self.turn = None;
@@ -292,6 +301,7 @@ impl Queue {
 
     /// The turn's writer may have signed, so its promise stays. The waiters may be as dead as that
     /// writer, so live ones must ask again.
+    #[cold]
     fn lapse(&mut self, now: Micros, said: &mut Said) {
         let Some(turn) = self.turn.take() else { return };
         self.bind(turn.ballot);
@@ -304,6 +314,7 @@ impl Queue {
     }
 
     /// Refuses the prepares that have been passed, and then begins a turn or recalls one.
+    #[inline]
     pub(super) fn serve(&mut self, scene: &Scene, recalls: &mut Recall, said: &mut Said) {
         while let Some((&ballot, &waiter)) = self.waiters.first_key_value() {
             let verdict = if self.is_passed(ballot, scene) {

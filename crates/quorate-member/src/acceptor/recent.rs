@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
+use super::PREFETCHED;
 use super::api::{CheckedBatch, Notice, Settings};
 use super::headers::Headers;
 use super::id_map::prefetch;
 use crate::SessionId;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::batch::{Held, MAX_ITEMS};
 use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::Certified;
 use quorate_protocol::table::{Table, table};
@@ -19,9 +20,26 @@ use quorate_protocol::time::Micros;
 
 /// Names a write of a recent batch, and does not keep that in memory.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Place {
-    batch: NonZeroU64,
-    index: u8,
+pub(super) struct Place(NonZeroU64);
+
+impl Place {
+    /// The write at `index` of the same batch.
+    #[inline]
+    pub(super) fn at(self, index: usize) -> Self {
+        Self(NonZeroU64::MIN.saturating_add(self.batch() * MAX_ITEMS as u64 + index as u64))
+    }
+
+    fn first_of(batch: u64) -> Self {
+        Self(NonZeroU64::MIN.saturating_add(batch * MAX_ITEMS as u64))
+    }
+
+    fn batch(self) -> u64 {
+        (self.0.get() - 1) / MAX_ITEMS as u64
+    }
+
+    fn index(self) -> usize {
+        (self.0.get() - 1) as usize % MAX_ITEMS
+    }
 }
 
 struct RecentBatch {
@@ -33,11 +51,11 @@ struct RecentBatch {
 
 /// The latest batches, and the headers of the tops that they replaced.
 pub(super) struct Recent {
-    /// Oldest first. They are numbered from one, and so many have expired.
+    /// Oldest first. They are numbered from zero, and so many have expired.
     batches: VecDeque<RecentBatch>,
     expired: u64,
     /// Each one's number, by its root.
-    numbers: Table<Digest, NonZeroU64>,
+    numbers: Table<Digest, u64>,
     batch_bytes: usize,
     pub(super) replaced: Headers,
 }
@@ -80,33 +98,33 @@ impl Recent {
                 arrival: now,
                 unasked: None,
             });
-            NonZeroU64::MIN.saturating_add(self.expired + self.batches.len() as u64 - 1)
+            self.expired + self.batches.len() as u64 - 1
         });
         let kept = self.kept_mut(number).expect("a batch has a number while it is kept");
         kept.unasked = from.or(kept.unasked);
     }
 
-    fn kept(&self, number: NonZeroU64) -> Option<&RecentBatch> {
-        self.batches.get(number.get().checked_sub(self.expired + 1)? as usize)
+    fn kept(&self, number: u64) -> Option<&RecentBatch> {
+        self.batches.get(number.checked_sub(self.expired)? as usize)
     }
 
-    fn kept_mut(&mut self, number: NonZeroU64) -> Option<&mut RecentBatch> {
-        self.batches.get_mut(number.get().checked_sub(self.expired + 1)? as usize)
+    fn kept_mut(&mut self, number: u64) -> Option<&mut RecentBatch> {
+        self.batches.get_mut(number.checked_sub(self.expired)? as usize)
     }
 
     pub(super) fn batch(&self, root: &Digest) -> Option<&CheckedBatch> {
         Some(&self.kept(*self.numbers.get(root)?)?.batch)
     }
 
-    pub(super) fn place(&self, write: &Held) -> Option<Place> {
-        let Held::Batched(batch, index) = write else { return None };
-        Some(Place { batch: *self.numbers.get(&batch.root())?, index: *index as u8 })
+    /// Where the first write of a batch is.
+    pub(super) fn place(&self, root: &Digest) -> Option<Place> {
+        self.numbers.get(root).map(|number| Place::first_of(*number))
     }
 
     /// The write at `place`, if its batch came at `since` or later.
     pub(super) fn write(&self, place: Place, since: Micros) -> Option<Held> {
-        let kept = self.kept(place.batch).filter(|kept| kept.arrival >= since)?;
-        Some(Held::Batched(kept.batch.clone(), place.index.into()))
+        let kept = self.kept(place.batch()).filter(|kept| kept.arrival >= since)?;
+        Some(Held::Batched(kept.batch.clone(), place.index()))
     }
 
     /// Asks the batch's writer for its votes, unless it has been asked.
@@ -114,15 +132,17 @@ impl Recent {
         Some(Notice::WantVotes(self.kept_mut(*self.numbers.get(&root)?)?.unasked.take()?, root))
     }
 
-    /// Keeps the headers of the writes at these places.
-    pub(super) fn keep_headers(&mut self, now: Micros, places: &[Place]) {
+    /// Keeps the headers of the writes at these places, and empties the list.
+    pub(super) fn keep_headers(&mut self, now: Micros, places: &mut Vec<Place>) {
         let write = |place: &Place| {
-            let kept =
-                self.batches.get(place.batch.get().checked_sub(self.expired + 1)? as usize)?;
-            Some(&kept.batch.writes()[usize::from(place.index)])
+            let kept = self.batches.get(place.batch().checked_sub(self.expired)? as usize)?;
+            Some(&kept.batch.writes()[place.index()])
         };
-        places.iter().filter_map(write).for_each(prefetch);
-        places.iter().filter_map(write).for_each(|write| self.replaced.keep(now, write));
+        for places in places.chunks(PREFETCHED) {
+            places.iter().filter_map(write).for_each(prefetch);
+            places.iter().filter_map(write).for_each(|write| self.replaced.keep(now, write));
+        }
+        places.clear();
     }
 
     pub(super) fn expire(&mut self, now: Micros, settings: &Settings) {

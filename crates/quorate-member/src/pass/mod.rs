@@ -228,7 +228,7 @@ impl Passes {
     pub fn restless(&self, namespace: &Namespace, ids: &[Id]) -> Bitmap {
         match self.namespaces.get(namespace).map(Pass::books) {
             Some(books) if !books.durable().is_suspect() && !books.latest().is_restoring => {
-                (0..ids.len()).filter(|at| !books.acceptor.is_surely_at_rest(&ids[*at])).collect()
+                books.acceptor.restless(ids)
             }
             _ => Bitmap::all(ids.len()),
         }

@@ -14,12 +14,12 @@ use quorate_protocol::record::Id;
 use quorate_protocol::table::{Table, table};
 use quorate_protocol::time::Micros;
 
-/// A write's index in its batch, its key and its rank.
-pub(super) type Named = (usize, Id, Rank);
+/// The key and the rank of each write of a batch.
+pub(super) type Names = Arc<[(Id, Rank)]>;
 
 struct Tallied {
     /// Empty once the replica has accepted them all and they are all chosen.
-    writes: Vec<(Id, Rank)>,
+    writes: Names,
     /// By member.
     accepted: Vec<Bitmap>,
     chosen: Bitmap,
@@ -28,20 +28,14 @@ struct Tallied {
     is_late: bool,
 }
 
-impl Tallied {
-    fn named(&self, writes: Bitmap) -> Vec<Named> {
-        let named = |index| self.writes.get(index).map(|&(id, rank)| (index, id, rank));
-        writes.iter().map_while(named).collect()
-    }
-}
-
 /// What one receipt brings.
 #[derive(Default)]
 pub(super) struct News {
-    /// The writes that the replica has not been told were chosen since it accepted them.
-    pub(super) chosen: Vec<Named>,
+    pub(super) writes: Names,
+    /// Those that the replica has not been told were chosen since it accepted them.
+    pub(super) chosen: Bitmap,
     /// Those that the member has accepted, and the replica has not.
-    pub(super) missed: Vec<Named>,
+    pub(super) missed: Bitmap,
 }
 
 /// It holds only batches whose signatures the replica has checked, so no peer can fill it.
@@ -105,8 +99,8 @@ impl Receipts {
         let own = view.me().map_or(Bitmap::EMPTY, |me| batch.accepted[me]);
         let told = if view.me() == Some(member) { batch.chosen - bits } else { batch.chosen };
         batch.chosen = batch.chosen | chosen;
-        let news =
-            News { chosen: batch.named(batch.chosen - told), missed: batch.named(bits - own) };
+        let (chosen, missed) = (batch.chosen - told, (bits & all) - own);
+        let news = News { writes: batch.writes.clone(), chosen, missed };
         if own & batch.chosen == all {
             batch.spare = None;
             self.weight -= std::mem::take(&mut batch.writes).len();
@@ -114,12 +108,12 @@ impl Receipts {
         news
     }
 
-    /// Notes that these writes were chosen. Returns those of which that is news.
-    pub(super) fn choose(&mut self, root: &Digest, chosen: Bitmap) -> Vec<Named> {
-        let Some(batch) = self.batches.get_mut(root) else { return Vec::new() };
-        let news = chosen - batch.chosen;
+    /// Notes that these writes were chosen.
+    pub(super) fn choose(&mut self, root: &Digest, chosen: Bitmap) -> News {
+        let Some(batch) = self.batches.get_mut(root) else { return News::default() };
+        let chosen = (chosen & Bitmap::all(batch.writes.len())) - batch.chosen;
         batch.chosen = batch.chosen | chosen;
-        batch.named(news)
+        News { writes: batch.writes.clone(), chosen, missed: Bitmap::EMPTY }
     }
 
     /// Drops what all members have said, since accepts under two maps make a quorum of neither. Only their

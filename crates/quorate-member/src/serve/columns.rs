@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use smallvec::SmallVec;
-
 use super::UNASKED_BYTES;
 use super::reads::{Load, Query, Wanted};
 use crate::acceptor::{PREFETCHED, Top};
@@ -17,7 +15,7 @@ use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::Verdict;
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::formats::write::Write;
-use quorate_protocol::record::{Fingerprint, Key};
+use quorate_protocol::record::{Fingerprint, Id, Key};
 use quorate_protocol::storage::{Damaged, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::{
@@ -133,77 +131,96 @@ impl<S: Storage> Replica<S> {
     fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Result<(), Damaged> {
         let (reads, namespace) = (&asked.lookup.reads, asked.holder.namespace);
         draft.found.fingerprints.reserve_exact(reads.len());
+        draft
+            .found
+            .cells
+            .reserve_exact(reads.len().min(asked.values.1.saturating_sub(asked.values.0).into()));
         let mut keys = Vec::with_capacity(PREFETCHED.min(reads.len()));
-        let mut stored = Vec::with_capacity(keys.capacity());
         let voters = self.sets.voters(&namespace, reads.iter().copied());
-        for chunk in reads.chunks(PREFETCHED) {
+        for (ids, voters) in reads.chunks(PREFETCHED).zip(voters.chunks(PREFETCHED)) {
+            let first = draft.found.fingerprints.len();
             keys.clear();
-            keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
-            stored.clear();
-            self.store.fingerprints(&keys, &mut stored);
-            let acceptors = self.sets.ids().filter_map(|set| self.sets[set].acceptor(&namespace));
-            let restless = self.sets.ids().map(|set| self.sets[set].restless(&namespace, chunk));
-            let restless = restless.fold(Bitmap::EMPTY, |all, more| all | more);
-            let first = draft.found.fingerprints.len() as u16;
-            let valued = Bitmap::all(asked.values.1.saturating_sub(first).into())
-                - Bitmap::all(asked.values.0.saturating_sub(first).into());
-            let visited = asked
-                .lookup
-                .prepare
-                .map_or(restless | valued & Bitmap::all(chunk.len()), |_| Bitmap::all(chunk.len()));
-            let ids: SmallVec<[_; PREFETCHED]> = visited.iter().map(|at| chunk[at]).collect();
-            acceptors.for_each(|acceptor| acceptor.prefetch(ids.iter().copied()));
-            let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
-            self.serving.value_cache.prefetch(wanted.map(|(_, held)| held));
-            for (number, (key, &stored)) in (first..).zip(keys.iter().zip(&stored)) {
-                let (at, voter) = (usize::from(number - first), voters[usize::from(number)]);
-                if !visited.contains(at) && voter.is_ok() && stored != Fingerprint::NO_ANSWER {
-                    draft.found.fingerprints.push(stored);
-                    continue;
-                }
-                let Some(set) = self.promise_in_column(asked, (voter, key), draft) else {
-                    draft.found.fingerprints.push(Fingerprint::NO_ANSWER);
-                    continue;
-                };
-                // An unreadable top is still known by its fingerprint, so a put can replace it.
-                let readable = Some(stored).filter(|it| *it != Fingerprint::NO_ANSWER);
-                let top = readable.and_then(|it| match restless.contains(at) {
-                    true => self.sets[set].top_by_fingerprint(key, it),
-                    false => Some(Top { rank: Rank::at_most(it), state: State::Final }),
-                });
-                let top @ Top { rank, state } = top.unwrap_or_else(|| self.top(set, key));
-                draft.found.fingerprints.push(rank.fingerprint);
-                if state != State::Final {
-                    draft.found.open.push(OpenTop { number, ballot: rank.ballot, state });
-                }
-                if !rank.is_absent() {
-                    self.fill_cell(asked, (set, number), top, draft)?;
+            keys.extend(ids.iter().map(|&id| Key { namespace, id }));
+            self.store.fingerprints(&keys, &mut draft.found.fingerprints);
+            let mut answered = Bitmap::EMPTY;
+            for set in self.sets.ids() {
+                let own = Bitmap::from_fn(ids.len(), |at| voters[at] == Ok(set));
+                if !own.is_empty() {
+                    let own = self.promise_in_column(asked, (set, first), (ids, own), draft);
+                    self.fill_column(asked, (set, first), (ids, own), draft)?;
+                    answered = answered | own;
                 }
             }
+            for at in (Bitmap::all(ids.len()) - answered).iter() {
+                draft.found.fingerprints[first + at] = Fingerprint::NO_ANSWER;
+                draft.refusals.extend(voters[at].err().map(|why| (keys[at], why)));
+            }
+        }
+        // Each set has added its own keys.
+        if self.sets.ids().len() > 1 {
+            draft.found.open.sort_by_key(|top| top.number);
+            draft.found.cells.sort_by_key(|(number, _)| *number);
         }
         Ok(())
     }
 
-    /// The set that answers for `key`, unless none votes on it, or the column's prepare gets no promise.
+    /// Returns those of a set's `own` keys that get the column's promise, or all of them if it asks for none.
     fn promise_in_column(
         &mut self,
         asked: &Asked,
-        (voter, key): (Result<SetId, Refusal>, &Key),
+        (set, first): (SetId, usize),
+        (ids, own): (&[Id], Bitmap),
         draft: &mut Draft,
-    ) -> Option<SetId> {
-        let set = voter.inspect_err(|why| draft.refusals.push((*key, *why))).ok()?;
-        let (Some(prepare), now) = (asked.lookup.prepare, self.now.steady) else {
-            return Some(set);
-        };
-        let said = self.acceptor_mut(set, key).prepare(now, asked.session, key.id, prepare);
-        if said.0 == Verdict::Queued && asked.is_blind(draft.found.fingerprints.len()) {
-            draft.watches.push((set, *key));
+    ) -> Bitmap {
+        let Some(prepare) = &asked.lookup.prepare else { return own };
+        let (now, mut unpromised) = (self.now.steady, Bitmap::EMPTY);
+        let acceptor = self.acceptor_mut(set, &asked.key(first as u16));
+        acceptor.prepare_all(now, (asked.session, prepare), (ids, own), |at, said| {
+            let key = asked.key((first + at) as u16);
+            if said.0 == Verdict::Queued && asked.is_blind(first + at) {
+                draft.watches.push((set, key));
+            }
+            draft.verdicts.push(((set, key), said));
+            unpromised.insert(at);
+        });
+        own - unpromised
+    }
+
+    /// Adds what the store's fingerprints do not say of a set's `own` keys, which for most is nothing.
+    fn fill_column(
+        &mut self,
+        asked: &Asked,
+        (set, first): (SetId, usize),
+        (ids, own): (&[Id], Bitmap),
+        draft: &mut Draft,
+    ) -> Result<(), Damaged> {
+        let stored = &draft.found.fingerprints[first..];
+        let before = |number: u16| Bitmap::all(usize::from(number).saturating_sub(first));
+        let valued = (before(asked.values.1) - before(asked.values.0)) & own;
+        let restless = self.sets[set].restless(&asked.holder.namespace, ids);
+        let unreadable = Bitmap::from_fn(ids.len(), |at| stored[at] == Fingerprint::NO_ANSWER);
+        let visited = (restless | valued | unreadable) & own;
+        self.acceptor(set, &asked.key(first as u16)).prefetch(visited.iter().map(|at| ids[at]));
+        self.serving.value_cache.prefetch(valued.iter().map(|at| &stored[at]));
+        for at in visited.iter() {
+            let (number, stored) = ((first + at) as u16, draft.found.fingerprints[first + at]);
+            let key = &asked.key(number);
+            // An unreadable top is still known by its fingerprint, so a put can replace it.
+            let readable = Some(stored).filter(|it| *it != Fingerprint::NO_ANSWER);
+            let top = readable.and_then(|it| match restless.contains(at) {
+                true => self.sets[set].top_by_fingerprint(key, it),
+                false => Some(Top { rank: Rank::at_most(it), state: State::Final }),
+            });
+            let top @ Top { rank, state } = top.unwrap_or_else(|| self.top(set, key));
+            draft.found.fingerprints[first + at] = rank.fingerprint;
+            if state != State::Final {
+                draft.found.open.push(OpenTop { number, ballot: rank.ballot, state });
+            }
+            if !rank.is_absent() {
+                self.fill_cell(asked, (set, number), top, draft)?;
+            }
         }
-        if said.0 != Verdict::Promised {
-            draft.verdicts.push(((set, *key), said));
-            return None;
-        }
-        Some(set)
+        Ok(())
     }
 
     /// Adds the cell of a key that has a write, if it needs one.

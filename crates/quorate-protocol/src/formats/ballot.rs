@@ -1,5 +1,6 @@
 //! Ballots, which put all of a key's writes in one order, as in Rystsov's CASPaxos.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -51,9 +52,7 @@ pub enum Form {
 }
 
 /// A write's place in its key's history. Fields compare in order.
-#[derive(
-    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Ballot {
     /// The era in which it was signed.
     pub era: Era,
@@ -66,6 +65,24 @@ pub struct Ballot {
     /// How many writes have followed the prepared one, each under a kept promise. Stored ballots have no other
     /// room, so the high bits name a [recovery](Ballot::recovery).
     pub step: u64,
+}
+
+/// Each write takes dozens of comparisons, and two of wide numbers cost less than five of fields.
+impl Ord for Ballot {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let join = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
+        let high = |it: &Self| join(u64::from(it.era.0) << 1 | it.form as u64, it.counter);
+        let low = |it: &Self| join(it.writer, it.step);
+        high(self).cmp(&high(other)).then_with(|| low(self).cmp(&low(other)))
+    }
+}
+
+impl PartialOrd for Ballot {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Ballot {

@@ -36,6 +36,7 @@ impl Bitmap {
     pub const EMPTY: Self = Self([0; MAX_ITEMS / 64]);
 
     /// Every write of a batch of this length.
+    #[inline]
     pub fn all(length: usize) -> Self {
         let word = |word: usize| match length.saturating_sub(word * 64) {
             bits @ ..64 => (1 << bits) - 1,
@@ -44,36 +45,61 @@ impl Bitmap {
         Self(std::array::from_fn(word))
     }
 
+    /// Those of the first `length` that are wanted. It does not branch on that, so trips to memory overlap.
+    #[inline]
+    pub fn from_fn(length: usize, is_wanted: impl Fn(usize) -> bool) -> Self {
+        Self(std::array::from_fn(|word| {
+            let indexes = word * 64..length.min(word * 64 + 64);
+            indexes.fold(0, |bits, index| bits | u64::from(is_wanted(index)) << (index % 64))
+        }))
+    }
+
     /// Adds the write at `index`, which is below [`MAX_ITEMS`].
+    #[inline]
     pub fn insert(&mut self, index: usize) {
         self.0[index / 64] |= 1 << (index % 64);
     }
 
     /// Whether the write at `index` is a member.
+    #[inline]
     pub fn contains(&self, index: usize) -> bool {
         self.0.get(index / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
     }
 
     /// Whether it has no member.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         *self == Self::EMPTY
     }
 
     /// How many members it has.
+    #[inline]
     pub fn len(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
     /// Its members, in order.
-    pub fn iter(self) -> impl Iterator<Item = usize> {
-        (0..).zip(self.0).flat_map(|(word, bits): (usize, u64)| {
-            let rests = std::iter::successors(Some(bits), |rest| Some(rest & rest.wrapping_sub(1)));
-            rests
-                .take_while(|rest| *rest != 0)
-                .map(move |rest| word * 64 + rest.trailing_zeros() as usize)
+    #[inline]
+    pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
+        let (mut words, mut word) = (self.0, 0);
+        std::iter::from_fn(move || {
+            while *words.get(word)? == 0 {
+                word += 1;
+            }
+            let bit = words[word].trailing_zeros() as usize;
+            words[word] &= words[word] - 1;
+            Some(word * 64 + bit)
         })
     }
 
+    /// Splits it into sets of one to 64 members, in order.
+    pub fn chunks(self) -> impl Iterator<Item = Self> {
+        let only =
+            move |at| Self(std::array::from_fn(|word| if word == at { self.0[at] } else { 0 }));
+        (0..self.0.len()).filter(move |at| self.0[*at] != 0).map(only)
+    }
+
+    #[inline]
     fn combine(self, other: Self, words: impl Fn(u64, u64) -> u64) -> Self {
         Self(std::array::from_fn(|word| words(self.0[word], other.0[word])))
     }
@@ -90,6 +116,7 @@ impl FromIterator<usize> for Bitmap {
 impl BitOr for Bitmap {
     type Output = Self;
 
+    #[inline]
     fn bitor(self, other: Self) -> Self {
         self.combine(other, |a, b| a | b)
     }
@@ -98,6 +125,7 @@ impl BitOr for Bitmap {
 impl BitAnd for Bitmap {
     type Output = Self;
 
+    #[inline]
     fn bitand(self, other: Self) -> Self {
         self.combine(other, |a, b| a & b)
     }
@@ -106,6 +134,7 @@ impl BitAnd for Bitmap {
 impl Sub for Bitmap {
     type Output = Self;
 
+    #[inline]
     fn sub(self, other: Self) -> Self {
         self.combine(other, |a, b| a & !b)
     }

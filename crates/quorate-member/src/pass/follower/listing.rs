@@ -152,7 +152,7 @@ impl Listing {
             let (unsettled, mut news) = (pass.unsettled_keys(), 0);
             for tops in tops.chunks(PREFETCHED) {
                 let tops = pass.books().unless_stored(cx.host, tops);
-                pass.books().acceptor.prefetch_tops(tops.iter().map(|it| it.0));
+                pass.books().acceptor.prefetch(tops.iter().map(|it| it.0));
                 for (id, fingerprint) in tops {
                     let top = (id, Rank { ballot: bound, fingerprint });
                     news += usize::from(pass.listed(cx, member, top, most_hints));

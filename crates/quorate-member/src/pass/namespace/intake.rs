@@ -5,7 +5,7 @@ use std::task::Poll;
 use super::Pass;
 use crate::acceptor::{Acceptance, CheckedBatch, Top};
 use crate::pass::hints::Hint;
-use crate::pass::receipts::Named;
+use crate::pass::receipts::News;
 use crate::pass::source::Source;
 use crate::pass::view::Context;
 use quorate_protocol::crypto::Digest;
@@ -87,29 +87,30 @@ impl Pass {
         (root, accepted): (Digest, Bitmap),
         most_hints: usize,
     ) -> bool {
-        let Some(mut missed) = self.count(cx, member, root, accepted) else { return false };
-        if !self.votes(cx.view) && !self.session(member).is_following() {
+        let Some(News { writes, missed, .. }) = self.count(cx, member, root, accepted) else {
+            return false;
+        };
+        if missed.is_empty() || !self.votes(cx.view) && !self.session(member).is_following() {
             return true;
         }
-        self.books.acceptor.prefetch_tops(missed.iter().map(|it| it.1));
-        missed.retain(|&(_, id, rank)| {
+        self.books.acceptor.prefetch(missed.iter().map(|index| writes[index].0));
+        let mut missed = Bitmap::from_iter(missed.iter().filter(|index| {
+            let (id, rank) = writes[*index];
             self.lacks(cx, id, &Hint::of_receipt(rank)) && !self.has_passed(cx, id, rank)
-        });
+        }));
         let may_accept = !missed.is_empty()
             && self.votes(cx.view)
             && cx.host.is_within_quota(&self.books.namespace());
         if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned()
             && self.may_vote_for(cx, &batch)
         {
-            let wanted = missed.iter().map(|(index, ..)| *index);
             let wanted =
-                wanted.filter(|it| cx.host.take_room(&batch.writes()[*it], false)).collect();
-            let accepted = self.books.acceptor.accept(cx.now, None, &batch, wanted);
-            missed.retain(|(index, ..)| !accepted.contains(*index));
+                missed.iter().filter(|it| cx.host.take_room(&batch.writes()[*it], false)).collect();
+            missed = missed - self.books.acceptor.accept(cx.now, None, &batch, wanted);
         }
         // A listing shows all that the peer accepts before it ends.
         if self.session(member).is_following() {
-            for (_, id, rank) in missed {
+            for (id, rank) in missed.iter().map(|index| writes[index]) {
                 // A merge gets no forwarded votes, so it waits until its peers have had theirs.
                 let waits = if self.books.is_merging() { 2 } else { 1 };
                 let due = cx.now + waits * cx.view.settings.lateness;
@@ -127,42 +128,40 @@ impl Pass {
         !cx.host.has_ended(&writer) && cx.host.ending(&writer).is_none_or(may_precede)
     }
 
-    /// Counts a receipt or a forwarded vote, and makes final what 2f+1 have accepted. Returns the writes that
-    /// the member has accepted and the replica has not, unless it lacks the batch.
+    /// Counts a receipt or a forwarded vote, and makes final what 2f+1 have accepted. Returns `None` if it
+    /// lacks the batch.
     pub(in crate::pass) fn count(
         &mut self,
         cx: Context,
         member: usize,
         root: Digest,
         accepted: Bitmap,
-    ) -> Option<Vec<Named>> {
+    ) -> Option<News> {
         if !self.receipts.knows(&root) {
             self.receipts.learn(cx.now, cx.view, self.books.acceptor.batch(&root)?);
         }
         let news = self.receipts.count(cx.view, &root, member, accepted);
-        self.finalize(cx, root, news.chosen);
-        Some(news.missed)
+        self.finalize(cx, root, &news);
+        Some(news)
     }
 
     /// Makes final the writes of a batch for which its writer has forwarded a certificate.
     pub(in crate::pass) fn choose(&mut self, cx: Context, root: Digest, chosen: Bitmap) {
-        let chosen = self.receipts.choose(&root, chosen);
-        self.finalize(cx, root, chosen);
+        let news = self.receipts.choose(&root, chosen);
+        self.finalize(cx, root, &news);
     }
 
-    fn finalize(&mut self, cx: Context, root: Digest, chosen: Vec<Named>) {
+    fn finalize(&mut self, cx: Context, root: Digest, News { writes, chosen, .. }: &News) {
         // A restore may have erased the accepts that stand behind a receipt.
         let restored = self.books.latest().restored;
-        self.books.acceptor.prefetch_tops(chosen.iter().map(|(_, id, _)| *id));
-        for chosen in chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
-            if !self.books.acceptor.make_final(chosen.1, chosen.2.fingerprint) {
-                self.catch_up(cx, root, chosen);
-            }
+        let chosen = chosen.iter().filter(|index| writes[*index].1.ballot >= restored).collect();
+        for index in self.books.acceptor.make_all_final(writes, chosen).iter() {
+            self.catch_up(cx, (root, index), writes[index]);
         }
     }
 
     /// Stores a chosen write of a batch in memory, if it is sure to be above the key's top.
-    fn catch_up(&mut self, cx: Context, root: Digest, (index, id, rank): Named) {
+    fn catch_up(&mut self, cx: Context, (root, index): (Digest, usize), (id, rank): (Id, Rank)) {
         let is_higher = match self.books.acceptor.latest_top(&id) {
             Some(own) => own.rank < rank,
             None => {
