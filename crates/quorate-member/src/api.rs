@@ -1,5 +1,7 @@
 //! What goes into a replica and what comes out.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::acceptor::Top;
@@ -73,8 +75,7 @@ pub struct Config {
 /// Choices that affect speed only.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// Under load, the least time from the start of one commit to the start of the next. It is
-    /// tripled while many batches share each commit.
+    /// The longest that a batch waits for other writers' batches to share its commit.
     pub commit_interval: Micros,
     /// How many keys a page of a client's listing covers, and at most how many facts a page has.
     pub page_records: usize,
@@ -91,7 +92,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            commit_interval: MILLISECOND,
+            commit_interval: 4 * MILLISECOND,
             page_records: 2048,
             passes: pass::Settings::default(),
             max_staged_bytes: 128 << 20,
@@ -156,7 +157,7 @@ pub enum Output {
     Send(NodeId, Request),
     /// Make the commit durable, then write the marker, then let reads see the commit, then report
     /// [`Event::Committed`]. One is in flight at a time.
-    Commit(Commit, Marker),
+    Commit(Arc<Commit>, Marker),
     /// Run this, on any thread, and report [`Event::Checked`]. Checks may end in any order.
     Check(Check),
     /// A read found damage, and the replica has stopped. Reopen the store, and start a new replica

@@ -190,7 +190,7 @@ impl<S: Storage> Machine for Replica<S> {
             Event::PeerGarbled(peer) => self.peer_garbled(peer),
             Event::PeerReply(peer, reply) => self.peer_reply(peer, reply),
             Event::Committed(Ok(())) => {
-                if let Some(stage) = self.staging.land(self.tuning.commit_interval) {
+                if let Some(stage) = self.staging.land() {
                     self.landed(stage);
                 }
             }
@@ -208,7 +208,8 @@ impl<S: Storage> Machine for Replica<S> {
             self.poll_clients();
             self.poll_sync();
             self.send_offers();
-            if self.commit_due() <= now.steady {
+            // A commit that has only now become due waits a turn for the batches that are unchecked.
+            if self.commit_due() <= now.steady && self.serving.writes.are_all_checked() {
                 self.commit();
             }
         }

@@ -71,7 +71,7 @@ impl<S: Storage> Replica<S> {
             Condition::Voting | Condition::Unproven => notes.commits.last,
         };
         let marker = state.identity.marker(marked);
-        let mut staging = Staging::new(notes.commits, marked);
+        let mut staging = Staging::new(notes.commits, marked, tuning.commit_interval);
         for name in notes.obsolete {
             staging.note(now.steady, name.delete());
         }

@@ -52,8 +52,7 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Under load, the least time from the start of one commit to the start of the next. It is
-    /// tripled while many batches share each commit.
+    /// The longest that a batch waits for other writers' batches to share its commit.
     pub commit_interval_us: u64,
     /// How often it asks each peer what that has accepted.
     pub pull_interval_us: u64,

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::Instant;
@@ -18,7 +19,7 @@ use crate::marker::MarkerFile;
 pub(crate) struct Failed;
 
 pub(crate) struct DiskThread<'scope> {
-    commits: SyncSender<(Commit, Marker)>,
+    commits: SyncSender<(Arc<Commit>, Marker)>,
     outcomes: Receiver<Result<(), DiskFull>>,
     thread: ScopedJoinHandle<'scope, Result<(), CommitError>>,
     /// Whether any commit has been reported as durable.
@@ -33,7 +34,7 @@ impl<'scope> DiskThread<'scope> {
         waker: Waker,
         durations: Histogram,
     ) -> io::Result<Self> {
-        let (commits, queue) = sync_channel::<(Commit, Marker)>(1);
+        let (commits, queue) = sync_channel::<(Arc<Commit>, Marker)>(1);
         let (report, outcomes) = sync_channel(1);
         let thread = thread::Builder::new().name("disk".into()).spawn_scoped(scope, move || {
             for (commit, marker) in queue {
@@ -44,6 +45,8 @@ impl<'scope> DiskThread<'scope> {
                     // The disk is not lost: the next open shows only what is durable.
                     Err(fatal) => return Err(fatal),
                 };
+                // The loop's thread then frees it, as it allocated it.
+                drop(commit);
                 let _ = report.send(outcome);
                 waker.wake();
                 durations.observe(start.elapsed().as_secs_f64());
@@ -54,7 +57,7 @@ impl<'scope> DiskThread<'scope> {
     }
 
     /// Begins a commit. The machine has one in flight at a time, so this never waits.
-    pub(crate) fn commit(&self, commit: Commit, marker: Marker) -> Result<(), Failed> {
+    pub(crate) fn commit(&self, commit: Arc<Commit>, marker: Marker) -> Result<(), Failed> {
         self.commits.send((commit, marker)).map_err(|_| Failed)
     }
 

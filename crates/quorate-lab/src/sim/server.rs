@@ -446,7 +446,9 @@ impl World {
                 self.maybe_trap_follower(host, node, &request);
                 self.network.send(&mut self.env, host, node, request);
             }
-            Output::Commit(commit, marker) => self.begin_commit(index, commit, marker),
+            Output::Commit(commit, marker) => {
+                self.begin_commit(index, std::sync::Arc::unwrap_or_clone(commit), marker)
+            }
             Output::Check(check) => {
                 self.server(index).checks.push(check);
                 let slow = self.env.chance(self.network.weather.stragglers);

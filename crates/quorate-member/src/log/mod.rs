@@ -1,3 +1,4 @@
 //! Group commit.
 
-pub(super) mod staging;
+mod gathering;
+pub(crate) mod staging;

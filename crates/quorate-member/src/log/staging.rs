@@ -1,7 +1,9 @@
 //! Group commit: one commit is on its way to the disk while the next one fills.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use super::gathering::Gathering;
 use crate::session::budget::Account;
 use crate::state::{Commits, Identity, Name, State};
 use crate::{Marker, Output, SessionId};
@@ -18,9 +20,6 @@ const LAZY: Micros = SECOND;
 /// The least time from the start of one commit to that of one which only tests the disk.
 const TEST_INTERVAL: Micros = 100 * MILLISECOND;
 const FULL_DISK_RETRY: Micros = 200 * MILLISECOND;
-/// After a commit of this many batches, the next waits for so many commit intervals.
-const BUSY_INTERVALS: Micros = 3;
-const BUSY_BATCHES: usize = 6;
 
 pub(crate) type Note = (Vec<u8>, Option<Vec<u8>>);
 
@@ -37,7 +36,7 @@ pub(crate) struct Charge {
 
 /// One commit, and what waits for it.
 pub(crate) struct Stage {
-    /// Acceptors keep its updates until it begins.
+    /// Acceptors keep its updates until it begins. It then leaves the stage, to be shared with the disk.
     commit: Commit,
     pub(crate) batches: Vec<Charge>,
     pub(crate) waiters: Vec<Waiter>,
@@ -86,21 +85,21 @@ impl Stage {
 
 pub(crate) struct Staging {
     open: Stage,
-    in_flight: Option<(Stage, Marker)>,
+    gathering: Gathering,
+    in_flight: Option<(Stage, (Arc<Commit>, Marker))>,
     commits: Commits,
     /// The commit that the marker names.
     marked: u64,
-    /// No commit starts before this.
-    hold_until: Micros,
     started: Micros,
     /// Set while the disk is full: when to try the commit in flight again.
     retry: Option<Micros>,
 }
 
 impl Staging {
-    pub(crate) fn new(commits: Commits, marked: u64) -> Self {
-        let open = Stage::new();
-        Self { open, in_flight: None, commits, marked, hold_until: 0, started: 0, retry: None }
+    /// A batch waits for others' for at most `longest_wait`.
+    pub(crate) fn new(commits: Commits, marked: u64, longest_wait: Micros) -> Self {
+        let (open, gathering) = (Stage::new(), Gathering::new(longest_wait));
+        Self { open, gathering, in_flight: None, commits, marked, started: 0, retry: None }
     }
 
     fn stages(&self) -> impl Iterator<Item = &Stage> {
@@ -130,12 +129,12 @@ impl Staging {
         u64::from(self.in_flight.is_some()) + u64::from(self.open.due < Micros::MAX)
     }
 
-    /// The same, but for a commit that nobody is waiting for.
-    pub(crate) fn urgent_commits(&self) -> u64 {
+    /// The same, but for a commit that nobody is waiting for, or that may not begin before `deadline`.
+    pub(crate) fn urgent_commits(&self, deadline: Micros) -> u64 {
         let is_awaited = |(stage, _): &(Stage, _)| !stage.batches.is_empty();
         match self.open.due {
             _ if self.is_disk_full() => 0,
-            0 => self.commits_owed(),
+            due if due < deadline => self.commits_owed(),
             _ => self.in_flight.as_ref().is_some_and(is_awaited).into(),
         }
     }
@@ -159,6 +158,11 @@ impl Staging {
     /// Asks for a commit as soon as may be.
     pub(crate) fn hurry(&mut self) {
         self.open.due = 0;
+    }
+
+    /// Asks for a commit for a batch that has just come, once other writers' are no longer worth waiting for.
+    pub(crate) fn gather(&mut self, now: Micros, session: SessionId, bytes: usize) {
+        self.open.due = self.open.due.min(self.gathering.add(now, session, bytes));
     }
 
     /// Call it when something is turned away for lack of room. What fills the room may be notes,
@@ -225,7 +229,7 @@ impl Staging {
     pub(crate) fn next_wake(&self, wanted: Micros) -> Micros {
         match self.in_flight {
             Some(_) => self.retry.unwrap_or(Micros::MAX),
-            None => self.open.due.min(wanted).max(self.hold_until),
+            None => self.open.due.min(wanted),
         }
     }
 
@@ -240,34 +244,28 @@ impl Staging {
         assert!(self.in_flight.is_none(), "one commit is in flight at a time");
         let mut stage = std::mem::replace(&mut self.open, Stage::new());
         stage.take_in(updates);
+        self.gathering.begin(now);
         self.commits = Commits { last: name, previous: self.commits.last };
         stage.commit.notes.push(Name::Commits.set(&self.commits));
         self.started = now;
         if identity.condition != Condition::Lost {
             self.marked = name;
         }
-        self.in_flight = Some((stage, identity.marker(self.marked)));
+        let commit = Arc::new(std::mem::take(&mut stage.commit));
+        self.in_flight = Some((stage, (commit, identity.marker(self.marked))));
     }
 
     /// Sends that commit to the disk, again if it found the disk full.
     pub(crate) fn launch(&mut self) -> Output {
         self.retry = self.retry.and(Some(Micros::MAX));
-        let (stage, marker) = self.in_flight.as_ref().expect("a commit has begun");
-        Output::Commit(stage.commit.clone(), *marker)
+        let (_, (commit, marker)) = self.in_flight.as_ref().expect("a commit has begun");
+        Output::Commit(commit.clone(), *marker)
     }
 
-    /// Takes the commit that is now durable. If several requests shared it, the next one is held
-    /// for up to three times `interval` from its start; a lone writer never waits.
-    pub(crate) fn land(&mut self, interval: Micros) -> Option<Stage> {
-        let (stage, _) = self.in_flight.take()?;
+    /// Takes the commit that is now durable.
+    pub(crate) fn land(&mut self) -> Option<Stage> {
         self.retry = None;
-        let intervals = match stage.batches.len() + stage.waiters.len() {
-            0 | 1 => 0,
-            _ if stage.batches.len() < BUSY_BATCHES => 1,
-            _ => BUSY_INTERVALS,
-        };
-        self.hold_until = self.started + intervals * interval;
-        Some(stage)
+        self.in_flight.take().map(|(stage, _)| stage)
     }
 
     /// Keeps everything staged for a later try, and returns what waited for it.

@@ -48,6 +48,10 @@ impl Writes {
         if self.deferred.is_empty() { Micros::MAX } else { self.recheck_at }
     }
 
+    pub(crate) fn are_all_checked(&self) -> bool {
+        self.unchecked.is_empty()
+    }
+
     /// Gives back the room of batches that no longer wait.
     pub(crate) fn release(&mut self, charges: &[Charge]) {
         charges.iter().for_each(|charge| self.budget.release(charge.account, charge.bytes));
@@ -104,7 +108,7 @@ impl<S: Storage> Replica<S> {
         writes.budget.charge(account, bytes);
         writes.unchecked.push((Charge { account, request, bytes }, batch, essential));
         writes.unchecked_bytes += bytes;
-        self.staging.hurry();
+        self.staging.gather(self.now.steady, session, bytes);
         Ok(())
     }
 

@@ -93,8 +93,9 @@ impl<S: Storage> Replica<S> {
 
     /// Answers a lookup, or holds it. A session's lookups are answered in order.
     pub(super) fn take_lookup(&mut self, asked: Asked) -> Outcome {
-        let (owed, held) = (self.staging.urgent_commits(), &mut self.serving.inbound.lookups);
         let patience = LONGEST_HOLD.min(asked.lookup.patience.into());
+        let owed = self.staging.urgent_commits(self.now.steady + patience);
+        let held = &mut self.serving.inbound.lookups;
         if owed > 0 && patience > 0 && held.len() < MAX_HELD {
             let (commits, until) = (self.counters.commits + owed, self.now.steady + patience);
             let earlier = held.iter_mut().filter(|other| other.asked.session == asked.session);
