@@ -13,7 +13,6 @@ use quorate_protocol::credential::Role;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::wire::MAX_LOOKUP;
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
@@ -172,14 +171,11 @@ impl Driver {
 
     /// Waits for the network, a submission or a timer. Returns when the wait ended.
     fn receive(&mut self) -> io::Result<Now> {
-        // Submissions that could only wait need not wake this thread, until they would fill a batch.
-        let shut_until = self.machine.shut_until();
-        let timeout = if self.inbox.may_sleep(shut_until.map_or(1, |_| MAX_LOOKUP)) {
-            self.machine
-                .next_wake()
-                .into_iter()
-                .chain(self.executor.next_wake())
-                .chain(shut_until.map(|opening| opening.min(Now::read().steady + LONGEST_NAP)))
+        let wake = self.machine.next_wake().into_iter().chain(self.executor.next_wake());
+        std::thread::sleep(time_until(wake.clone().fold(self.machine.rests_until(), Micros::min)));
+        let (until, count) = self.machine.gathering().unzip();
+        let timeout = if self.inbox.may_sleep(count.unwrap_or(1)) {
+            wake.chain(until.map(|until| until.min(Now::read().steady + LONGEST_NAP)))
                 .chain(self.review_at.filter(|_| self.in_flight.is_empty()))
                 .min()
                 .map(time_until)

@@ -39,6 +39,7 @@ use ops::task::Task;
 use ops::writes::Writes;
 use policy::contended::Contended;
 use policy::dispatch::{Waiting, Work};
+use policy::pacing::Pacing;
 use quorate_protocol::map::{Map, MapError, NodeId, SignedMap};
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::Id;
@@ -46,7 +47,7 @@ use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::table::{SerialTable, Table, table};
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::verifier::Verifier;
-use quorate_protocol::wire::RequestId;
+use quorate_protocol::wire::{MAX_LOOKUP, RequestId};
 
 /// Timers are found by walking all rounds or operations, at most this often.
 const TIMER_GRAIN: Micros = 500;
@@ -69,6 +70,7 @@ pub struct Client<C> {
     next_timeout: Micros,
     /// No batch that waits may leave earlier, unless an answer lets it.
     next_departure: Micros,
+    pacing: Pacing,
     /// Where each key is among the reads of the batch that is being put together.
     read_numbers: Table<Id, usize>,
     contended: Contended,
@@ -122,6 +124,7 @@ impl<C: Cipher> Client<C> {
             last_request: 0,
             next_timeout: Micros::MAX,
             next_departure: Micros::MAX,
+            pacing: Pacing::default(),
             read_numbers: table(seed),
             contended: Contended::new(seed),
             gets: table(seed),
@@ -174,6 +177,12 @@ impl<C: Cipher> Client<C> {
         // A full disk must not keep a thief in by refusing a register.
         let is_exempt = self.cx.credential.is_for_register();
         let growth = if is_exempt { Growth::Create } else { growth };
+        let is_write = matches!(operation, Operation::Write(_));
+        if is_write && self.cx.may_write() || matches!(operation, Operation::Get | Operation::Peek)
+        {
+            self.cx.queue(self.cx.group_of(&id)).buckets.earn(is_write);
+            self.pacing.begin();
+        }
         let is_peek = matches!(operation, Operation::Peek);
         let (token, may_apply, load) = (Some(token), false, None);
         let job = self.cx.jobs.open(Job::Operation {
@@ -240,12 +249,20 @@ impl<C: Cipher> Client<C> {
         outputs.append(&mut self.cx.jobs.done);
     }
 
-    /// If every group's window is shut: the time before which a new operation could only wait, unless
-    /// a reply comes or it fills a batch. A driver need not be woken for one until then.
-    pub fn shut_until(&self) -> Option<Micros> {
+    /// A driver need not be woken for new operations before this time, until there are so many. They could
+    /// only wait, since every group's window is shut or batches are being paced.
+    pub fn gathering(&self) -> Option<(Micros, usize)> {
         let opening = |group| self.cx.queues.get(group).map_or(0, |queue| queue.flow.opening());
-        let earliest = self.map().layout.groups.keys().map(opening).min();
-        earliest.filter(|&opening| opening > self.cx.now.steady)
+        let (now, earliest) =
+            (self.cx.now.steady, self.map().layout.groups.keys().map(opening).min());
+        let shut = earliest.filter(|&opening| opening > now).map(|opening| (opening, MAX_LOOKUP));
+        let slack = self.pacing.slack().filter(|_| self.cx.jobs.operations() > 0);
+        shut.or(slack.map(|(time, count)| (now + time, count)))
+    }
+
+    /// A driver may sleep through all replies and new operations until this time, and take them in together.
+    pub fn rests_until(&self) -> Micros {
+        self.cx.now.steady + self.pacing.rest()
     }
 
     /// When to poll if nothing else happens, on the steady clock.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use super::bandwidth::{Bandwidth, LARGE};
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
+use super::pacing::Buckets;
 use crate::client::context::Context;
 use crate::client::jobs::JobId;
 use crate::client::ops::lookup::{Lookup, Readers, Wanted};
@@ -91,6 +92,7 @@ struct Lane {
 pub(crate) struct Queue {
     pub(crate) flow: Flow,
     pub(crate) bandwidth: Bandwidth,
+    pub(crate) buckets: Buckets,
     reads: VecDeque<Waiting>,
     /// The small writes, and the large ones.
     lanes: [Lane; 2],
@@ -103,9 +105,9 @@ pub(crate) struct Queue {
 
 impl Default for Queue {
     fn default() -> Self {
-        let (reads, lanes, repeats, requests, is_overloaded) = Default::default();
+        let (buckets, reads, lanes, repeats, requests, is_overloaded) = Default::default();
         let (flow, bandwidth) = (Flow::new(), Bandwidth::default());
-        Self { flow, bandwidth, reads, lanes, repeats, requests, is_overloaded }
+        Self { flow, bandwidth, buckets, reads, lanes, repeats, requests, is_overloaded }
     }
 }
 
@@ -250,37 +252,63 @@ impl<C: Cipher> Client<C> {
     /// Sends every batch that may leave, and works out when the next could.
     pub(crate) fn dispatch(&mut self) {
         let now = self.cx.now.steady;
-        let mut next = Some(GroupId::MIN);
         self.next_departure = Micros::MAX;
+        self.pacing.review(now, self.cx.jobs.operations(), self.cx.queues.len());
+        let (mut next, mut least_queueing) = (Some(GroupId::MIN), None);
         while let Some((&group, _)) = next.and_then(|from| self.cx.queues.range(from..).next()) {
             next = group.checked_add(1);
-            let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
-            queue.flow.expire(now);
-            queue.bandwidth.review(now, queue.begun_bytes(), on_wire);
-            loop {
-                self.cx.release_places();
-                self.shed(group);
-                let limit = self.cx.queue(group).bandwidth.window();
-                let stores = self.cx.outbox.ready((group, limit), &self.cx.tuning);
-                let store_bytes = if stores > 0 { self.cx.outbox.bytes(group) } else { 0 };
-                let queue = self.cx.queue(group);
-                let (size, opening) = (queue.ready() + stores, queue.flow.opening());
-                let is_full = size >= FULL_BATCH || queue.fills_bytes(store_bytes);
-                if is_full || opening <= now && size + queue.requests.len() > 0 {
-                    self.depart(group, size < SMALL_BATCH && store_bytes < FULL_BYTES / 2);
-                    continue;
-                }
-                // A pipeline runs at the pace of its slowest key, so later rounds are not paced.
-                if !queue.requests.is_empty() && queue.flow.is_pacing(now) {
-                    self.cx.send_queued(group);
-                    continue;
-                }
-                if size + queue.requests.len() + queue.waiting() > 0 {
-                    let wake = if opening > now { opening } else { now + EXPIRY };
-                    self.next_departure = self.next_departure.min(wake);
-                }
-                break;
+            least_queueing = self.dispatch_to(group).into_iter().chain(least_queueing).min();
+        }
+        if !self.tasks.is_empty() {
+            self.pacing.note_round();
+        }
+        let lull = least_queueing.map_or(Micros::MAX, |queueing| self.pacing.lull(queueing));
+        self.next_departure = self.next_departure.min(lull);
+        if lull <= now {
+            self.pacing.take_break(now);
+            self.dispatch();
+        }
+    }
+
+    /// Does that for one group. Returns its queueing delay if pacing holds anything back.
+    fn dispatch_to(&mut self, group: GroupId) -> Option<Micros> {
+        let now = self.cx.now.steady;
+        let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
+        queue.flow.expire(now);
+        queue.bandwidth.review(now, queue.begun_bytes(), on_wire);
+        loop {
+            self.cx.release_places();
+            self.shed(group);
+            let limit = self.cx.queue(group).bandwidth.window();
+            let stores = self.cx.outbox.ready((group, limit), &self.cx.tuning);
+            let store_bytes = if stores > 0 { self.cx.outbox.bytes(group) } else { 0 };
+            let queue = self.cx.queue(group);
+            let paced = queue.buckets.openings(now, &self.pacing, queue.flow.queueing());
+            let has_bytes = queue.fills_bytes(store_bytes);
+            let signs = paced.signed <= now || has_bytes;
+            let size = queue.ready() + if signs { stores } else { 0 };
+            let (opening, has_work) =
+                (queue.flow.opening().max(paced.any), size + queue.requests.len() > 0);
+            if size >= FULL_BATCH || has_bytes || opening <= now && has_work {
+                queue.buckets.spend_packet();
+                self.depart(group, signs, size < SMALL_BATCH && store_bytes < FULL_BYTES / 2);
+                continue;
             }
+            // A pipeline runs at the pace of its slowest key, so later rounds don't wait for a queue to drain.
+            if !queue.requests.is_empty() && queue.flow.is_pacing(now) && paced.any <= now {
+                queue.buckets.spend_packet();
+                self.cx.send_queued(group);
+                continue;
+            }
+            if has_work || queue.waiting() > 0 {
+                let wake = if opening > now { opening } else { now + EXPIRY };
+                self.next_departure = self.next_departure.min(wake);
+            }
+            let holds_stores = stores > 0 && !signs;
+            if holds_stores {
+                self.next_departure = self.next_departure.min(paced.signed.max(opening));
+            }
+            return (holds_stores || has_work && paced.any > now).then(|| queue.flow.queueing());
         }
     }
 
@@ -305,14 +333,15 @@ impl<C: Cipher> Client<C> {
         self.run_writes();
     }
 
-    fn depart(&mut self, group: GroupId, is_small: bool) {
+    fn depart(&mut self, group: GroupId, signs: bool, is_small: bool) {
         let Boarded { mut reads, updated, admitted_reads } = self.board(group);
         // A key's last call may have left its turn, which must not hold up the next.
         self.cx.send_queued(group);
         self.prepare_in_column(group, updated);
         self.run_writes();
         let limit = self.cx.queue(group).bandwidth.window();
-        while let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
+        while signs && let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
+            self.cx.queue(group).buckets.spend_signature();
             self.start_batch(group, items);
         }
         self.run_writes();

@@ -190,6 +190,8 @@ pub(crate) struct Flow {
     /// Writes count against this limit too, so that a slow disk holds back only writes.
     writes: Limit,
     target: Micros,
+    /// The queueing delay when a batch was last answered.
+    queueing: Micros,
     window: u64,
     unanswered: VecDeque<Unanswered>,
     /// When the next batch may follow one that is unanswered.
@@ -207,6 +209,7 @@ impl Flow {
             operations: Limit::new(),
             writes: Limit::new(),
             target: TARGET_QUEUEING,
+            queueing: 0,
             window: 1,
             unanswered: VecDeque::new(),
             next_slot: 0,
@@ -247,6 +250,10 @@ impl Flow {
     pub(crate) fn end_write(&mut self) {
         self.operations.begun -= 1;
         self.writes.begun -= 1;
+    }
+
+    pub(crate) fn queueing(&self) -> Micros {
+        self.queueing
     }
 
     pub(crate) fn writes_begun(&self) -> usize {
@@ -325,6 +332,7 @@ impl Flow {
         let Unanswered { sent, reads, replies_needed: 0, .. } = *batch else { return };
         self.unanswered.remove(at);
         self.end_reads(reads);
+        self.queueing = signal.queueing;
         if sent >= self.adjusted {
             self.adjusted = now;
             // A write costs many reads, so a limit that reads have raised must not fill with writes

@@ -7,6 +7,7 @@ pub(super) mod dispatch;
 pub(super) mod fanout;
 pub(super) mod flow;
 pub(super) mod inflow;
+pub(super) mod pacing;
 pub(super) mod ranking;
 pub(super) mod retention;
 pub(super) mod score;

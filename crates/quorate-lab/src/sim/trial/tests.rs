@@ -65,6 +65,20 @@ fn known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turn
 }
 
 #[test]
+fn a_busy_client_sends_few_batches_and_its_gets_wait_little() {
+    let tally = trial("--keys 5000 --rate 6000 --clients 1", "none");
+    assert!(asks(&tally) < 3.0 && tally.each(tally.signatures) < 0.25, "{}", tally.row(2));
+    assert!(tally.quantile("get", false, 0.95) < 6 * MILLISECOND, "{}", tally.row(2));
+}
+
+#[test]
+fn callers_that_wait_for_their_answers_are_not_paced() {
+    let tally = trial("--keys 5000 --concurrency 4 --clients 1", "none");
+    assert!(tally.quantile("get", false, 0.95) < MILLISECOND, "{}", tally.row(2));
+    assert!(tally.quantile("put", false, 0.95) < 4 * MILLISECOND, "{}", tally.row(2));
+}
+
+#[test]
 fn replicas_that_queue_for_their_cores_are_not_asked_for_more() {
     let uniform = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/get-uniform.toml");
     let mut args = Args::parse_from(format!("trial --duration 2 {NEAR} --run-queue 8").split(' '));

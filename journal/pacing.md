@@ -1,0 +1,68 @@
+# Pacing a busy client's batches
+
+## Problem
+
+The [flow controller](flow-control.md) sends a batch as soon as the last is answered, so it spends all idle CPU on smaller batches. On four cores, the wallet mix at 10,000 a second took as many cores as at 30,000.
+Every batch was signed, with two to twenty writes. A signed batch costs ten signature checks, ten fsyncs, ten votes and seven checks of those, which is about 5 ms of CPU whatever it holds. With 12 groups, a gateway sent a packet for each operation even at f = 1.
+
+Waiting fixes that only if more work comes meanwhile. If all callers are waiting for their answers, it only slows them. [The beat](beat.md) had failed on that: it compared rates before and after, and noise fooled it.
+
+## Design
+
+The code is `client/policy/pacing.rs`. Each group has two token buckets, which hold four tokens. A full batch needs none.
+
+| A token for | Comes with | Or with | The time grows by itself for each 4 ms of queueing beyond |
+|---|---|---|---|
+| Any batch | 4 ms times the root of the number of groups, and 10 ms at most | 384 operations | 6 ms |
+| A signed batch | 14.5 ms | 256 writes | 2 ms |
+
+The time grows fourfold at most. Writes go with the batch that is nearest to their time, so they add no packet.
+
+A client is paced only if it begins over 3,000 operations a second, or has 256 under way, and then until that has halved. A *lull* is 1.5 ms, plus the queueing, in which a batch is held, no round is under way and no operation begins.
+It shows that nobody else is coming, so the client stops pacing for 16 ms. That doubles up to 256 ms while lulls recur, so callers that wait lose about 1% of their time.
+
+While a client is paced, its callers don't wake its thread, which looks eight times in a gap. With four groups or more, it also takes in replies only every 0.4 ms.
+
+## What was tried
+
+These are single runs of 2 s on four cores of a machine that was also building. The same build varied by a tenth with no liars, and by a third with them, so these have none. The last column has one gateway, f = 1 and 12,000 operations a second. The stores were in memory, so no fsync is counted.
+
+| Operations a CPU-second | 1,000 callers | 64 callers | 10,000 a second | 12 groups |
+|---|---|---|---|---|
+| No pacing | 8,290 to 9,590 | 2,870 to 3,050 | 2,960 to 3,050 | 3,490 to 3,590 |
+| A token for half of the last 32 ms's peak of operations under way | 9,620 | 3,730 | 2,950 | |
+| The same, with the peak of 2 s | 9,880 | 4,200 | 3,570 | 4,400 |
+| A token for their mean number | 9,600 to 11,900 | 3,450 to 4,460 | 3,030 to 3,090 | 3,460 to 3,570 |
+| **Fixed prices, and breaks** | 10,900 | 3,990 | 4,140 | 4,250 |
+| The same, taking in replies every 0.4 ms | 10,200 | 4,540 | 4,260 | 4,510 |
+
+The constants were adjusted a little after these runs.
+
+- **Counting callers** was the first idea: once half of them wait, the batch leaves. The long peak gained only by accident. A gateway's sweep reads 256 keys each second, which passed for 256 callers, and would have slowed eight real ones for good.
+- **The mean** is safe from bursts, and can't pace at all. By Little's law, as many operations begin in one latency as are under way, so it gives a token in each round trip. It is kept as `experiments/pacing-by-population.patch`, since in trials it let 64 waiting callers do 28% more, by keeping them together.
+- **Taking in replies together** took the gateway from 78 to 69 µs an operation with 12 groups. With one it changed nothing, so it is off there.
+- **Gaps grow with queueing,** since on full cores a round already takes 10 ms. That was not measured by itself.
+- **Preparing writes only in the batch before the signed one** should have spared the other batches a lookup. Beside the chosen design, on two cores each and then swapped, it was level at 6,000 a second, 1 to 3% worse with pipelines, and 7 to 9% worse with 500 callers. Hot keys' puts were a sixth quicker. It is `experiments/prepares-in-step.patch`.
+- **One threshold** let pacing come and go near 3,000 a second, and each time refilled the buckets. With two, and one token to start with, the servers took 162 to 174 µs an operation at 3,500 a second, in place of 178 to 185.
+- **A longer lull under queueing** was built on a wrong count of packets, which seemed to show breaks under an open loop. The tool that counted them had itself taken most of a second. The change showed no gain, and was dropped.
+
+## What it costs
+
+Each cell is the p50 and p99 in ms of a get, and then of a put, in one run of the wallet mix. The runs with liars compare builds that differ in other work too.
+
+| Load | Without | With |
+|---|---|---|
+| 5 ms away, three liars, one caller | 5.9, 10; 13, 17 | 5.9, 9.2; 13, 17 |
+| The same at 500 a second | 7.9, 20; 17, 72 | 7.8, 21; 16, 34 |
+| The same at 6,000 a second | 12, 32; 22, 43 | 9.9, 20; 25, 41 |
+| Loopback, 10,000 a second | 7.4, 21; 11, 30 | 3.8, 9.2; 14, 35 |
+| Loopback, 4,096 pipelined | 49, 229; 89, 176 | 36, 154; 125, 211 |
+
+These cores were full without pacing, which is why gets gain. **With cores to spare, a busy client's get waits up to one gap longer, and its put up to one of each kind.** A lone caller that shares a busy client waits so too.
+Eight callers of gets made a tenth fewer in one run, and 256 callers on one counter 12 to 15% fewer in two. Transfers from 16 callers were level.
+
+## What is left
+
+- **1,000 unpipelined connections** make about 11,000 operations a CPU-second here, with no liars, against a target of 17,000. Of those 92 µs, the load generator takes 14, the gateways 44 and the servers 35.
+- **Twelve groups cost 2.0 to 2.4 times as much as one**, in a closed loop with 1,024 operations in flight for each group, at f = 1: 22,500 to 27,200 a CPU-second, against 53,700. The target is 1.5. All 48 replicas shared four cores, so each group had a sixteenth of the one group's rate. The same rate for each needs more machines.
+- **Packets.** With 12 groups at 12,000 a second, a gateway sends 5,400 packets with data a second, in place of 9,400 to 11,800. It also sends 3,700 bare acknowledgements, probably since an answer and a vote come as two packets. Holding each answer for its vote might halve all packets, and would add an fsync to every get. That was not tried.
