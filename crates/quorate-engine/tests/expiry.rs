@@ -97,7 +97,7 @@ impl Key {
             };
             let found = &self.plaintext.clone().map_or(Found::Absent, Found::Plaintext);
             let turn = Turn { parent, found, origin, is_merged: false, times, is_full: false };
-            if let Decision::Write(new) = (write.function)(&turn) {
+            if let Decision::Write(new) = write.decide(&mut (), 0, &turn) {
                 let plaintext = Some(new.plaintext.clone());
                 *self =
                     Self { plaintext, origin: ballot, is_undecided: false, last_write: Some(new) };

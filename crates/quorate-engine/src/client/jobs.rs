@@ -220,6 +220,14 @@ impl Jobs {
         matches!(self.open.get(&job), Some(Job::Operation { token: Some(_), .. }))
     }
 
+    /// The token of a caller's open operation.
+    pub(crate) fn token(&self, job: JobId) -> Token {
+        let Some(Job::Operation { token: Some(token), .. }) = self.open.get(&job) else {
+            unreachable!("a caller waits for it");
+        };
+        *token
+    }
+
     pub(crate) fn is_call(&self, job: JobId) -> bool {
         matches!(self.open.get(&job), Some(Job::Call(_)))
     }

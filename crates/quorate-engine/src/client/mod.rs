@@ -226,21 +226,31 @@ impl<C: Cipher> Client<C> {
         }
     }
 
+    /// Has the next poll call again the function for which the key's writes [wait](Decision::Pending).
+    pub fn wake(&mut self, id: Id) {
+        self.stirred.push(id);
+    }
+
     /// Does the work that is batched or due, and appends what the driver must do to `outputs`.
     /// Call it after each burst of calls to the others, and at [`Client::next_wake`].
     pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.poll_with(now, outputs, &mut ());
+    }
+
+    /// The same, for a client that is given [hosted](Write::hosted) writes.
+    pub fn poll_with(&mut self, now: Now, outputs: &mut Vec<Output>, host: &mut dyn Host) {
         self.cx.now = now;
         self.cx.links.catch_up(now.steady);
         self.run_timers();
         self.check_votes();
-        self.run_writes();
+        self.run_writes(host);
         if self.cx.jobs.next_deadline <= now.steady {
             self.end_overdue();
-            self.run_writes();
+            self.run_writes(host);
         }
         self.start_offers();
-        self.run_writes();
-        self.dispatch();
+        self.run_writes(host);
+        self.dispatch(host);
         self.ask_for_clocks();
         if self.cx.jobs.count() == 0 {
             self.cx.sent.leave_behind(now.steady, &mut self.cx.links);

@@ -4,6 +4,7 @@ use std::sync::Weak;
 
 use bytes::Bytes;
 
+use super::Token;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::bounds::Horizon;
@@ -21,7 +22,7 @@ pub enum Operation {
     /// Read a write that is current, even if it is undecided. It needs no writer, and is not linearizable.
     Peek,
     /// Read, and write directly after the write read, at most once.
-    Write(Box<Write>),
+    Write(Write),
     /// Call again the function for which the key's writes [wait](Decision::Pending). It ends at once.
     Wake,
     /// Give the [times](Success::times), by clocks that were read at this moment or later.
@@ -73,11 +74,26 @@ impl Operation {
     }
 }
 
+/// Whoever polls a client, and keeps the functions of its [hosted](Write::hosted) writes.
+pub trait Host {
+    /// Calls the function of the write that was submitted with this token, and has yet to end.
+    fn decide(&mut self, token: Token, turn: &Turn) -> Decision;
+}
+
+/// The host of a client that is given no hosted write.
+impl Host for () {
+    fn decide(&mut self, _: Token, _: &Turn) -> Decision {
+        panic!("a hosted write needs a host");
+    }
+}
+
+type Function = dyn FnMut(&Turn) -> Decision + Send;
+
 /// An operation that may write. A client keeps those of one key in order, and merges the ones that wait
 /// into one write, in which each function sees the last one's result.
 pub struct Write {
-    /// It may be called many times, and only the last call counts.
-    pub function: Box<dyn FnMut(&Turn) -> Decision + Send>,
+    /// It may be called many times, and only the last call counts. If it is absent, the [`Host`] has it.
+    pub function: Option<Box<Function>>,
     /// An overwrite is not shown the plaintext unless that may be an intent. It may be absorbed by another
     /// client's, whatever its function has answered, and even if that was never called.
     pub goal: Goal,
@@ -101,8 +117,18 @@ pub struct Write {
 impl Write {
     /// An update with this function.
     pub fn new(function: impl FnMut(&Turn) -> Decision + Send + 'static) -> Self {
+        Self { function: Some(Box::new(function)), ..Self::hosted() }
+    }
+
+    /// Calls its function, which `host` may know by `token`.
+    pub fn decide(&mut self, host: &mut dyn Host, token: Token, turn: &Turn) -> Decision {
+        self.function.as_mut().map_or_else(|| host.decide(token, turn), |function| function(turn))
+    }
+
+    /// An update whose function the [`Host`] has.
+    pub fn hosted() -> Self {
         Self {
-            function: Box::new(function),
+            function: None,
             goal: Goal::Update,
             bytes: 0,
             takes_rubbish: false,
@@ -117,7 +143,7 @@ impl Write {
 
 impl From<Write> for Operation {
     fn from(write: Write) -> Self {
-        Self::Write(Box::new(write))
+        Self::Write(write)
     }
 }
 

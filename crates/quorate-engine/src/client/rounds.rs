@@ -9,7 +9,7 @@ use super::ops::get::Get;
 use super::ops::lookup::{Leaver, Readers};
 use super::ops::round::Round;
 use super::ops::task::{Phase, Task};
-use super::{Cause, Cipher, Client, Progress, TIMER_GRAIN};
+use super::{Cause, Cipher, Client, Host, Progress, TIMER_GRAIN};
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
@@ -178,7 +178,7 @@ impl<C: Cipher> Client<C> {
     }
 
     /// Moves on the writes of every key that has heard something.
-    pub(super) fn run_writes(&mut self) {
+    pub(super) fn run_writes(&mut self, host: &mut dyn Host) {
         loop {
             for (job, id) in std::mem::take(&mut self.cx.undecided) {
                 self.admit_write(job, id, None, super::Growth::Create);
@@ -203,7 +203,7 @@ impl<C: Cipher> Client<C> {
             }
             stirred.dedup();
             for id in stirred {
-                if self.writes.get_mut(&id).is_some_and(|writes| !writes.advance(&mut self.cx)) {
+                if self.writes.get_mut(&id).is_some_and(|writes| !writes.advance(&mut self.cx, host)) {
                     self.end_writes(id);
                 }
             }

@@ -13,7 +13,7 @@ use crate::client::context::Context;
 use crate::client::jobs::JobId;
 use crate::client::ops::lookup::{Lookup, Readers, Wanted};
 use crate::client::ops::task::Phase;
-use crate::client::{Cause, Cipher, Client};
+use crate::client::{Cause, Cipher, Client, Host};
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -250,14 +250,14 @@ impl<C: Cipher> Client<C> {
     }
 
     /// Sends every batch that may leave, and works out when the next could.
-    pub(crate) fn dispatch(&mut self) {
+    pub(crate) fn dispatch(&mut self, host: &mut dyn Host) {
         let now = self.cx.now.steady;
         self.next_departure = Micros::MAX;
         self.pacing.review(now, self.cx.jobs.operations(), self.cx.queues.len());
         let (mut next, mut least_queueing) = (Some(GroupId::MIN), None);
         while let Some((&group, _)) = next.and_then(|from| self.cx.queues.range(from..).next()) {
             next = group.checked_add(1);
-            least_queueing = self.dispatch_to(group).into_iter().chain(least_queueing).min();
+            least_queueing = self.dispatch_to(group, host).into_iter().chain(least_queueing).min();
         }
         if !self.tasks.is_empty() {
             self.pacing.note_round();
@@ -266,19 +266,19 @@ impl<C: Cipher> Client<C> {
         self.next_departure = self.next_departure.min(lull);
         if lull <= now {
             self.pacing.take_break(now);
-            self.dispatch();
+            self.dispatch(host);
         }
     }
 
     /// Does that for one group. Returns its queueing delay if pacing holds anything back.
-    fn dispatch_to(&mut self, group: GroupId) -> Option<Micros> {
+    fn dispatch_to(&mut self, group: GroupId, host: &mut dyn Host) -> Option<Micros> {
         let now = self.cx.now.steady;
         let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
         queue.flow.expire(now);
         queue.bandwidth.review(now, queue.begun_bytes(), on_wire);
         loop {
             self.cx.release_places();
-            self.shed(group);
+            self.shed(group, host);
             let limit = self.cx.queue(group).bandwidth.window();
             let stores = self.cx.outbox.ready((group, limit), &self.cx.tuning);
             let store_bytes = if stores > 0 { self.cx.outbox.bytes(group) } else { 0 };
@@ -291,7 +291,7 @@ impl<C: Cipher> Client<C> {
                 (queue.flow.opening().max(paced.any), size + queue.requests.len() > 0);
             if size >= FULL_BATCH || has_bytes || opening <= now && has_work {
                 queue.buckets.spend_packet();
-                self.depart(group, signs, size < SMALL_BATCH && store_bytes < FULL_BYTES / 2);
+                self.depart(group, signs, size < SMALL_BATCH && store_bytes < FULL_BYTES / 2, host);
                 continue;
             }
             // A pipeline runs at the pace of its slowest key, so later rounds don't wait for a queue to drain.
@@ -312,7 +312,7 @@ impl<C: Cipher> Client<C> {
         }
     }
 
-    fn shed(&mut self, group: GroupId) {
+    fn shed(&mut self, group: GroupId, host: &mut dyn Host) {
         let (now, queue) = (self.cx.now.steady, self.cx.queue(group));
         if queue.waiting() == 0 {
             queue.is_overloaded = false;
@@ -330,21 +330,21 @@ impl<C: Cipher> Client<C> {
                 _ => self.cx.jobs.fail(job, cause),
             }
         }
-        self.run_writes();
+        self.run_writes(host);
     }
 
-    fn depart(&mut self, group: GroupId, signs: bool, is_small: bool) {
+    fn depart(&mut self, group: GroupId, signs: bool, is_small: bool, host: &mut dyn Host) {
         let Boarded { mut reads, updated, admitted_reads } = self.board(group);
         // A key's last call may have left its turn, which must not hold up the next.
         self.cx.send_queued(group);
         self.prepare_in_column(group, updated);
-        self.run_writes();
+        self.run_writes(host);
         let limit = self.cx.queue(group).bandwidth.window();
         while signs && let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
             self.cx.queue(group).buckets.spend_signature();
             self.start_batch(group, items);
         }
-        self.run_writes();
+        self.run_writes(host);
         let now = self.cx.now.steady;
         if reads.len() < wire::MANY_READS {
             let contended = reads.extract_if(.., |it| self.contended.contains(now, &it.id));

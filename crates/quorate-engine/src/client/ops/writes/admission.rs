@@ -84,7 +84,7 @@ impl Writes {
 
 impl<C: Cipher> Client<C> {
     /// Queues a write that may be held back for overload. A key's writes keep their order.
-    pub(crate) fn enqueue_write(&mut self, waiting: Waiting, write: Box<Write>, growth: Growth) {
+    pub(crate) fn enqueue_write(&mut self, waiting: Waiting, write: Write, growth: Growth) {
         let Waiting { job, id, since, .. } = waiting;
         let mut entry = Entry::new(job, Some(write), growth);
         entry.arrival = Some((since, waiting.work.bytes()));
@@ -104,7 +104,7 @@ impl<C: Cipher> Client<C> {
         &mut self,
         job: JobId,
         id: Id,
-        write: Option<Box<Write>>,
+        write: Option<Write>,
         growth: Growth,
     ) {
         let writes = self.writes.entry(id).or_insert_with(|| Writes::new(id, Admission::Waiting));

@@ -4,7 +4,7 @@ use super::super::plaintexts::Opened;
 use crate::client::context::{COPY_BYTES, Context};
 use crate::client::jobs::JobId;
 use crate::client::{
-    Cause, Cipher, Decision, Found, Growth, Replacement, Success, Times, Turn, Write,
+    Cause, Cipher, Decision, Found, Growth, Host, Replacement, Success, Times, Turn, Write,
 };
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::Ballot;
@@ -17,7 +17,7 @@ use quorate_protocol::time::Micros;
 pub(super) struct Entry {
     pub(super) job: JobId,
     /// Absent for a get.
-    pub(super) write: Option<Box<Write>>,
+    pub(super) write: Option<Write>,
     pub(super) growth: Growth,
     /// Whether it is a get that makes an identity write even if it finds its key decided.
     pub(super) must_write: bool,
@@ -33,7 +33,7 @@ impl Entry {
         self.write.iter().flat_map(|write| &write.waiter).any(|it| it.strong_count() == 0)
     }
 
-    pub(super) fn new(job: JobId, write: Option<Box<Write>>, growth: Growth) -> Self {
+    pub(super) fn new(job: JobId, write: Option<Write>, growth: Growth) -> Self {
         let (arrival, wrote) = Default::default();
         Self { job, write, growth, must_write: false, arrival, found: Found::Unread, wrote }
     }
@@ -112,6 +112,7 @@ fn growth(found: &Found, new: &Replacement, overhead: usize, left: u64) -> Growt
 /// that would grow a full namespace, since a write that found no room would have an unknown outcome.
 pub(super) fn merge(
     cx: &mut Context<impl Cipher>,
+    host: &mut dyn Host,
     scene: &Scene,
     entries: &mut Vec<Entry>,
     queue: &mut Vec<Entry>,
@@ -141,7 +142,7 @@ pub(super) fn merge(
             times: *times,
             is_full: shortage.is_some(),
         };
-        let decision = if copied < COPY_BYTES { (write.function)(&turn) } else { Decision::Later };
+        let decision = if copied < COPY_BYTES { write.decide(host, cx.jobs.token(entry.job), &turn) } else { Decision::Later };
         entry.found = found.clone();
         copied += found.bytes().map_or(0, <[u8]>::len);
         match decision {

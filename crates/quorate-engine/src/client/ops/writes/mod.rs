@@ -31,7 +31,7 @@ use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, Jobs, News};
 use crate::client::policy::bandwidth::LARGE;
-use crate::client::{Cause, Cipher, Found, Replacement};
+use crate::client::{Cause, Cipher, Found, Host, Replacement};
 use quorate_protocol::certificate::{AttachedMap, Certificate};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Bounds;
@@ -180,7 +180,7 @@ impl Writes {
         let alike = self.queue.iter().take_while(|entry| entry.write.is_none() == is_get).count();
         let rest = self.queue.split_off(alike);
         self.merged = std::mem::replace(&mut self.queue, rest);
-        let writes = || self.merged.iter().filter_map(|entry| entry.write.as_deref());
+        let writes = || self.merged.iter().filter_map(|entry| entry.write.as_ref());
         // In a namespace that is short of room, an overwrite must know the size of what it replaces.
         let is_blind = !is_get
             && writes().all(|write| write.goal == Goal::Overwrite)
@@ -212,7 +212,7 @@ impl Writes {
     }
 
     /// Does all that it can without waiting. Returns false once the key needs its place no longer.
-    pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>) -> bool {
+    pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>, host: &mut dyn Host) -> bool {
         let mut promise = None;
         loop {
             let Some(running) = &mut self.running else {
@@ -252,7 +252,7 @@ impl Writes {
             }
             match need {
                 Need::Nothing => return true,
-                Need::Answer => match self.answer(cx) {
+                Need::Answer => match self.answer(cx, host) {
                     Ok(true) => {}
                     Ok(false) => return true,
                     Err(cause) => self.fail(cx, &cause),
@@ -264,7 +264,7 @@ impl Writes {
     }
 
     /// Answers the call's offer. Returns false if it must wait.
-    fn answer(&mut self, cx: &mut Context<impl Cipher>) -> Result<bool, Cause> {
+    fn answer(&mut self, cx: &mut Context<impl Cipher>, host: &mut dyn Host) -> Result<bool, Cause> {
         let running = self.running.as_mut().expect("a call has made an offer");
         if running.timed.is_some() {
             return Ok(false);
@@ -315,7 +315,7 @@ impl Writes {
             running.read = Some(Read { write, watermark, missing_under }.into());
         }
         scene.held_since = running.held_since.take().unwrap_or(scene.held_since);
-        match merge::merge(cx, &scene, &mut self.merged, &mut self.queue) {
+        match merge::merge(cx, host, &scene, &mut self.merged, &mut self.queue) {
             Merged::Keep if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) => {}
             Merged::Keep if scene.parent.is_settled && !running.has_doubt(cx, &self.id) => {
                 self.succeed(cx, None, false)
