@@ -177,6 +177,14 @@ pub struct Tuning {
     pub limits: Limits,
 }
 
+impl Tuning {
+    /// Whether a lookup of so many keys shows that the client is busy. It then saves work where an idle one
+    /// would save a round.
+    pub(crate) fn is_busy(&self, keys: usize) -> bool {
+        keys >= self.large_lookup.min(8)
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -244,6 +252,8 @@ pub struct Reputation {
 pub struct Counters {
     /// Quorum reads that took one round, two, and more.
     pub read_rounds: [u64; 3],
+    /// Those of the last that took over three.
+    pub long_reads: u64,
     /// Batches signed.
     pub batches: u64,
     /// The writes in them.
@@ -254,4 +264,11 @@ pub struct Counters {
     pub signatures: u64,
     /// Times that it went over a round's answers to see whether they decide it.
     pub reviews: u64,
+}
+
+impl Counters {
+    pub(crate) fn count_read(&mut self, rounds: usize) {
+        self.read_rounds[rounds.min(3) - 1] += 1;
+        self.long_reads += u64::from(rounds > 3);
+    }
 }

@@ -113,9 +113,11 @@ impl<C: Cipher> Context<C> {
         }
     }
 
-    /// Puts a get that has begun in the next lookup.
+    /// Puts a get that has begun in the next lookup, unless it has ended.
     pub(crate) fn repeat_get(&mut self, job: JobId, id: Id) {
-        self.board(job, id, Work::Get);
+        if self.jobs.is_open(job) {
+            self.board(job, id, Work::Get);
+        }
     }
 
     /// Puts work that has begun in its group's next batch.

@@ -36,6 +36,8 @@ pub(crate) enum Job {
         may_apply: bool,
         /// Whether it is a read that takes an undecided write.
         is_peek: bool,
+        /// Whether it is a read that a lookup has already failed to settle.
+        has_looked: bool,
         /// The bytes that a write adds to a group's load, once it has begun.
         load: Option<(GroupId, usize)>,
     },
@@ -54,6 +56,7 @@ impl Job {
             patience,
             may_apply: false,
             is_peek: false,
+            has_looked: false,
             load: None,
         }
     }
@@ -213,6 +216,19 @@ impl Jobs {
 
     pub(crate) fn is_peek(&self, job: JobId) -> bool {
         matches!(self.open.get(&job), Some(Job::Operation { is_peek: true, .. }))
+    }
+
+    /// Whether any of these reads is taking its second look.
+    pub(crate) fn has_looked(&self, readers: &[JobId]) -> bool {
+        readers
+            .iter()
+            .any(|job| matches!(self.open.get(job), Some(Job::Operation { has_looked: true, .. })))
+    }
+
+    pub(crate) fn note_look(&mut self, job: JobId) {
+        if let Some(Job::Operation { has_looked, .. }) = self.open.get_mut(&job) {
+            *has_looked = true;
+        }
     }
 
     /// Whether a caller waits for it. Any other get only makes sure that its key is decided, and needs no value.

@@ -192,6 +192,7 @@ impl<C: Cipher> Client<C> {
             patience,
             may_apply,
             is_peek,
+            has_looked: false,
             load,
         });
         let waiting = |work| Waiting { job, id, since: now.steady, deadline, work };

@@ -4,6 +4,7 @@
 mod absorption;
 mod audits;
 mod backlog;
+mod busy_clients;
 mod catch_up;
 mod chatter;
 mod clients;

@@ -54,7 +54,8 @@ impl Get {
         let needs_value = readers.iter().any(|job| cx.jobs.has_caller(*job));
         let read = Ask::Read { round: first, wants_value: needs_value && leaver.is_none() };
         let began = leaver.as_ref().map_or(cx.now, |leaver| leaver.began);
-        if let Some(Leaver { answers, source, .. }) = leaver {
+        if let Some(Leaver { answers, source, wants_spares, .. }) = leaver {
+            copies.wants_spares = wants_spares && needs_value;
             source.into_iter().for_each(|place| copies.was_source(place));
             for (place, bounds, shown) in answers {
                 round.members[place].asked = true;
@@ -167,7 +168,7 @@ impl Get {
 
     fn finish(&mut self, cx: &mut Context<impl Cipher>, round: &Round, read: Read) {
         let rounds = self.get.rounds() + usize::from(self.has_fetched);
-        cx.counters.read_rounds[rounds.min(3) - 1] += 1;
+        cx.counters.count_read(rounds + usize::from(cx.jobs.has_looked(&self.readers)));
         let top = read.write.as_ref().map_or(Rank::ABSENT, |write| write.rank());
         // Honest replicas differ while a write is under way. That is a fault only if it costs time.
         for place in self.get.dissenters(top.fingerprint).into_iter().filter(|_| rounds > 1) {

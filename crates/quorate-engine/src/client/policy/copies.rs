@@ -31,6 +31,9 @@ pub(crate) struct Copies {
     asked_at: Micros,
     /// Whether two copies have been slow together.
     is_link_slow: bool,
+    has_watched: bool,
+    /// Whether its next read asks f+1 members for the value, even if none is needed yet.
+    pub(crate) wants_spares: bool,
 }
 
 impl Copies {
@@ -71,12 +74,22 @@ impl Copies {
             To::Member(member) => places.retain(|place| place == member),
             To::AnyOf(members) => places.retain(|place| members.contains(place)),
         }
-        let Ask::Read { wants_value, .. } = ask else {
+        // Each member that watches fetches the writer's votes and passes them on, and one honest one is enough.
+        if matches!(ask, Ask::Watch(_)) && !std::mem::replace(&mut self.has_watched, true) {
+            places.truncate(cx.faults() + 1);
+        }
+        let Ask::Read { wants_value, round: number } = ask else {
             return places
                 .into_iter()
                 .for_each(|it| cx.send(round.group, it, Request::Ask(id, ask)));
         };
         places.retain(|it| !round.has_refused(*it) && round.members[*it].outstanding < MOST_OWED);
+        if std::mem::take(&mut self.wants_spares) && !wants_value && !is_slow {
+            let spare = Ask::Read { round: number, wants_value: true };
+            for place in places.drain(..places.len().min(cx.faults() + 1)) {
+                round.ask(cx, place, Request::Ask(id, spare));
+            }
+        }
         if wants_value {
             places.retain(|place| !self.owing.contains(place));
             if is_slow || matches!(to, To::AnyOf(_)) {

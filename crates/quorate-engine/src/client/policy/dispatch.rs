@@ -346,7 +346,7 @@ impl<C: Cipher> Client<C> {
         }
         self.run_writes(host);
         let now = self.cx.now.steady;
-        if reads.len() < wire::MANY_READS {
+        if !self.cx.tuning.is_busy(reads.len()) {
             let contended = reads.extract_if(.., |it| self.contended.contains(now, &it.id));
             for Wanted { id, readers, .. } in Vec::from_iter(contended) {
                 self.start_get(id, readers, None);

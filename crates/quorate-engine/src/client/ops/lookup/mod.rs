@@ -2,8 +2,9 @@
 //!
 //! The best 2f+1 members are each asked for every fingerprint, and the nearest share the values. The others
 //! are asked for the fingerprints too, unless the lookup is [narrow](crate::client::policy::fanout). A
-//! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
-//! far, and goes on alone.
+//! key on which the members agree is settled here. A busy client gives any other get a second look in its
+//! next lookup, since the write that split the members has most likely ended by then. Otherwise the key *leaves*
+//! the batch with the answers so far, and goes on alone.
 
 mod verdicts;
 
@@ -17,7 +18,7 @@ use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::links::ShownBounds;
 use crate::client::policy::fanout::is_too_split;
-use crate::client::policy::inflow::Inflow;
+use crate::client::policy::inflow::{Inflow, LARGE_VALUE};
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
 use crate::client::{Cipher, Progress};
@@ -50,6 +51,8 @@ pub(crate) struct Leaver {
     pub(crate) answers: Vec<(usize, Bounds, Box<Shown>)>,
     /// The member that was asked for its value.
     pub(crate) source: Option<usize>,
+    /// Whether it has had two looks and its value is small, so that spare copies are worth the round that they save.
+    pub(crate) wants_spares: bool,
 }
 
 struct Column {
@@ -400,9 +403,21 @@ impl Lookup {
                     }
                 }
             }
+            let is_busy = cx.tuning.is_busy(self.asked.len());
+            if is_busy && !self.is_of_prepares() && !cx.jobs.has_looked(&self.readers[number]) {
+                for job in self.close(round, number) {
+                    cx.jobs.note_look(job);
+                    cx.repeat_get(job, self.asked.reads[number]);
+                }
+                continue;
+            }
             let shown = |place| self.shown(place, number).map(|(bounds, it)| (place, bounds, it));
             let answers = (0..self.columns.len()).filter_map(shown).collect();
-            let leaver = Leaver { began: self.sent, answers, source: self.source(number) };
+            let source = self.source(number);
+            let is_small = |cell: &Cell| (1..=LARGE_VALUE).contains(&weight_of_cell(cell));
+            let wants_spares =
+                is_busy && source.and_then(|place| self.cell(place, number)).is_some_and(is_small);
+            let leaver = Leaver { began: self.sent, answers, source, wants_spares };
             let readers = self.close(round, number);
             match self.is_of_prepares() {
                 true => cx.jobs.tell(readers[0], News::Left(leaver.into())),

@@ -96,8 +96,8 @@ impl Lookup {
             let read = Read { write: write.map(Arc::new), watermark, missing_under };
             cx.jobs.tell(self.readers[number][0], News::Agreed(agreed, read));
         } else {
+            cx.counters.count_read(1 + usize::from(cx.jobs.has_looked(&self.readers[number])));
             cx.end_read(&self.readers[number], key.id, (&read, None), view.times);
-            cx.counters.read_rounds[0] += 1;
         }
         Verdict::Settled
     }
