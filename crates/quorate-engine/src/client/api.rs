@@ -177,14 +177,6 @@ pub struct Tuning {
     pub limits: Limits,
 }
 
-impl Tuning {
-    /// Whether a lookup of so many keys shows that the client is busy. It then saves work where an idle one
-    /// would save a round.
-    pub(crate) fn is_busy(&self, keys: usize) -> bool {
-        keys >= self.large_lookup.min(8)
-    }
-}
-
 impl Default for Tuning {
     fn default() -> Self {
         Self {

@@ -13,6 +13,7 @@ use super::ops::lookup::{Leaver, Readers};
 use super::ops::outbox::Outbox;
 use super::ops::writes::{Doubts, KeptPromises};
 use super::policy::dispatch::{Queue, Waiting, Work};
+use super::policy::pacing::Pacing;
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
@@ -61,6 +62,7 @@ pub(crate) struct Context<C> {
     pub(crate) outbox: Outbox,
     /// They outlive maps, since places that were taken under one are given back under the next.
     pub(crate) queues: BTreeMap<GroupId, Queue>,
+    pub(crate) pacing: Pacing,
     /// The gets that have just left a lookup, to go on alone.
     pub(crate) leavers: Vec<(Id, Readers, Leaver)>,
     pub(crate) ballots: Ballots,

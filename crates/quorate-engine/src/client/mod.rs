@@ -39,7 +39,6 @@ use ops::task::Task;
 use ops::writes::Writes;
 use policy::contended::Contended;
 use policy::dispatch::{Waiting, Work};
-use policy::pacing::Pacing;
 use quorate_protocol::map::{Map, MapError, NodeId, SignedMap};
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::Id;
@@ -70,7 +69,6 @@ pub struct Client<C> {
     next_timeout: Micros,
     /// No batch that waits may leave earlier, unless an answer lets it.
     next_departure: Micros,
-    pacing: Pacing,
     /// Where each key is among the reads of the batch that is being put together.
     read_numbers: Table<Id, usize>,
     contended: Contended,
@@ -113,6 +111,7 @@ impl<C: Cipher> Client<C> {
             jobs: Jobs::new(),
             outbox: ops::outbox::Outbox::default(),
             queues: BTreeMap::new(),
+            pacing: Default::default(),
             leavers: Vec::new(),
             ballots: Ballots::new(rng.next_u64() >> 1),
             counters: Counters::default(),
@@ -124,7 +123,6 @@ impl<C: Cipher> Client<C> {
             last_request: 0,
             next_timeout: Micros::MAX,
             next_departure: Micros::MAX,
-            pacing: Pacing::default(),
             read_numbers: table(seed),
             contended: Contended::new(seed),
             gets: table(seed),
@@ -177,11 +175,8 @@ impl<C: Cipher> Client<C> {
         // A full disk must not keep a thief in by refusing a register.
         let is_exempt = self.cx.credential.is_for_register();
         let growth = if is_exempt { Growth::Create } else { growth };
-        let is_write = matches!(operation, Operation::Write(_));
-        if is_write && self.cx.may_write() || matches!(operation, Operation::Get | Operation::Peek)
-        {
-            self.cx.queue(self.cx.group_of(&id)).buckets.earn(is_write);
-            self.pacing.begin();
+        if matches!(operation, Operation::Get | Operation::Peek | Operation::Write(_)) {
+            self.cx.pacing.begin(now.steady, self.cx.jobs.operations());
         }
         let is_peek = matches!(operation, Operation::Peek);
         let (token, may_apply, load) = (Some(token), false, None);
@@ -267,13 +262,13 @@ impl<C: Cipher> Client<C> {
         let (now, earliest) =
             (self.cx.now.steady, self.map().layout.groups.keys().map(opening).min());
         let shut = earliest.filter(|&opening| opening > now).map(|opening| (opening, MAX_LOOKUP));
-        let slack = self.pacing.slack().filter(|_| self.cx.jobs.operations() > 0);
+        let slack = self.cx.pacing.slack().filter(|_| self.cx.jobs.operations() > 0);
         shut.or(slack.map(|(time, count)| (now + time, count)))
     }
 
     /// A driver may sleep through all replies and new operations until this time, and take them in together.
     pub fn rests_until(&self) -> Micros {
-        self.cx.now.steady + self.pacing.rest()
+        self.cx.now.steady + self.cx.pacing.rest()
     }
 
     /// When to poll if nothing else happens, on the steady clock.

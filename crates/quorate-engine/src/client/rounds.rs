@@ -203,7 +203,11 @@ impl<C: Cipher> Client<C> {
             }
             stirred.dedup();
             for id in stirred {
-                if self.writes.get_mut(&id).is_some_and(|writes| !writes.advance(&mut self.cx, host)) {
+                if self
+                    .writes
+                    .get_mut(&id)
+                    .is_some_and(|writes| !writes.advance(&mut self.cx, host))
+                {
                     self.end_writes(id);
                 }
             }

@@ -3,17 +3,18 @@
 use quorate_engine::client::Operation;
 use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{MANY_READS, Reply, Request};
 
 use crate::wired::Wired;
 
-const SIZE: usize = 4000;
+const SIZE: usize = 100;
+const KEYS: usize = MANY_READS;
 
-fn keys() -> [Id; 8] {
+fn keys() -> [Id; KEYS] {
     std::array::from_fn(|key| Id([key as u8 + 1; 16]))
 }
 
-fn perform_all(wired: &mut Wired, operation: fn() -> Operation) -> [Vec<u8>; 8] {
+fn perform_all(wired: &mut Wired, operation: fn() -> Operation) -> [Vec<u8>; KEYS] {
     let now = wired.group.clock();
     for (token, id) in (0..).zip(keys()) {
         wired.client.submit(now, token, id, operation(), now.steady + 5 * SECOND);
@@ -48,7 +49,7 @@ fn read_split(mut lookups: usize) -> Wired {
 fn a_split_key_goes_on_alone_only_after_a_second_look() {
     assert_eq!(read_split(1).last_lost, None);
     let counters = read_split(usize::MAX).client.counters();
-    assert_eq!((counters.read_rounds[2], counters.long_reads), (8, 0));
+    assert_eq!((counters.read_rounds[2], counters.long_reads), (KEYS as u64, 0));
 }
 
 #[test]
@@ -59,7 +60,7 @@ fn a_get_that_has_timed_out_takes_no_further_looks() {
         wired.client.submit(now, token, id, Operation::Get, now.steady + 1);
     }
     wired.run(SECOND);
-    assert_eq!(wired.ended.values().filter(|result| result.is_err()).count(), 8);
+    assert_eq!(wired.ended.values().filter(|result| result.is_err()).count(), KEYS);
     wired.is_lost = |_, request| matches!(request, Request::Lookup { .. });
     wired.last_lost = None;
     wired.run(SECOND);

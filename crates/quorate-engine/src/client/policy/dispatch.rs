@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use super::bandwidth::{Bandwidth, LARGE};
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
-use super::pacing::Buckets;
+use super::pacing::{Parts, Timetable};
 use crate::client::context::Context;
 use crate::client::jobs::JobId;
 use crate::client::ops::lookup::{Lookup, Readers, Wanted};
@@ -92,7 +92,7 @@ struct Lane {
 pub(crate) struct Queue {
     pub(crate) flow: Flow,
     pub(crate) bandwidth: Bandwidth,
-    pub(crate) buckets: Buckets,
+    timetable: Timetable,
     reads: VecDeque<Waiting>,
     /// The small writes, and the large ones.
     lanes: [Lane; 2],
@@ -105,9 +105,9 @@ pub(crate) struct Queue {
 
 impl Default for Queue {
     fn default() -> Self {
-        let (buckets, reads, lanes, repeats, requests, is_overloaded) = Default::default();
+        let (timetable, reads, lanes, repeats, requests, is_overloaded) = Default::default();
         let (flow, bandwidth) = (Flow::new(), Bandwidth::default());
-        Self { flow, bandwidth, buckets, reads, lanes, repeats, requests, is_overloaded }
+        Self { flow, bandwidth, timetable, reads, lanes, repeats, requests, is_overloaded }
     }
 }
 
@@ -253,19 +253,16 @@ impl<C: Cipher> Client<C> {
     pub(crate) fn dispatch(&mut self, host: &mut dyn Host) {
         let now = self.cx.now.steady;
         self.next_departure = Micros::MAX;
-        self.pacing.review(now, self.cx.jobs.operations(), self.cx.queues.len());
+        self.cx.pacing.review(now, self.cx.jobs.operations(), self.cx.queues.len());
         let (mut next, mut least_queueing) = (Some(GroupId::MIN), None);
         while let Some((&group, _)) = next.and_then(|from| self.cx.queues.range(from..).next()) {
             next = group.checked_add(1);
             least_queueing = self.dispatch_to(group, host).into_iter().chain(least_queueing).min();
         }
-        if !self.tasks.is_empty() {
-            self.pacing.note_round();
-        }
-        let lull = least_queueing.map_or(Micros::MAX, |queueing| self.pacing.lull(queueing));
+        let lull = self.cx.pacing.lull(now, least_queueing.filter(|_| self.tasks.is_empty()));
         self.next_departure = self.next_departure.min(lull);
         if lull <= now {
-            self.pacing.take_break(now);
+            self.cx.pacing.take_break(now);
             self.dispatch(host);
         }
     }
@@ -273,6 +270,7 @@ impl<C: Cipher> Client<C> {
     /// Does that for one group. Returns its queueing delay if pacing holds anything back.
     fn dispatch_to(&mut self, group: GroupId, host: &mut dyn Host) -> Option<Micros> {
         let now = self.cx.now.steady;
+        let members = 3 * self.cx.faults() + 1;
         let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
         queue.flow.expire(now);
         queue.bandwidth.review(now, queue.begun_bytes(), on_wire);
@@ -282,33 +280,44 @@ impl<C: Cipher> Client<C> {
             let limit = self.cx.queue(group).bandwidth.window();
             let stores = self.cx.outbox.ready((group, limit), &self.cx.tuning);
             let store_bytes = if stores > 0 { self.cx.outbox.bytes(group) } else { 0 };
-            let queue = self.cx.queue(group);
-            let paced = queue.buckets.openings(now, &self.pacing, queue.flow.queueing());
-            let has_bytes = queue.fills_bytes(store_bytes);
-            let signs = paced.signed <= now || has_bytes;
-            let size = queue.ready() + if signs { stores } else { 0 };
-            let (opening, has_work) =
-                (queue.flow.opening().max(paced.any), size + queue.requests.len() > 0);
-            if size >= FULL_BATCH || has_bytes || opening <= now && has_work {
-                queue.buckets.spend_packet();
-                self.depart(group, signs, size < SMALL_BATCH && store_bytes < FULL_BYTES / 2, host);
+            let Context { now: clock, pacing, queues, .. } = &mut self.cx;
+            let queue = queues.get_mut(&group).expect("it has work");
+            let ready = queue.ready();
+            // A later round is a request to each member.
+            let others = ready + queue.requests.len().div_ceil(members);
+            let paced = queue.timetable.openings(*clock, pacing, (others, stores));
+            let is_full = ready >= FULL_BATCH || queue.fills_bytes(store_bytes);
+            let parts = Parts {
+                others: paced.any <= now || is_full,
+                writes: paced.signed <= now || is_full,
+            };
+            let (has_others, has_stores) = (others > 0, stores > 0);
+            let size = if parts.others { ready } else { 0 } + if parts.writes { stores } else { 0 };
+            let (opening, is_due) =
+                (queue.flow.opening(), parts.others && has_others || parts.writes && has_stores);
+            if is_full || size >= FULL_BATCH || opening <= now && is_due {
+                queue
+                    .timetable
+                    .departed(now, Parts { writes: parts.writes && has_stores, ..parts });
+                self.depart(group, parts, size < SMALL_BATCH && store_bytes < FULL_BYTES / 2, host);
                 continue;
             }
             // A pipeline runs at the pace of its slowest key, so later rounds don't wait for a queue to drain.
-            if !queue.requests.is_empty() && queue.flow.is_pacing(now) && paced.any <= now {
-                queue.buckets.spend_packet();
+            if !queue.requests.is_empty() && queue.flow.is_pacing(now) && parts.others {
+                queue.timetable.departed(now, Parts { others: true, writes: false });
                 self.cx.send_queued(group);
                 continue;
             }
-            if has_work || queue.waiting() > 0 {
-                let wake = if opening > now { opening } else { now + EXPIRY };
-                self.next_departure = self.next_departure.min(wake);
-            }
-            let holds_stores = stores > 0 && !signs;
-            if holds_stores {
-                self.next_departure = self.next_departure.min(paced.signed.max(opening));
-            }
-            return (holds_stores || has_work && paced.any > now).then(|| queue.flow.queueing());
+            let dues = [has_others.then_some(paced.any), has_stores.then_some(paced.signed)];
+            let wake = match dues.into_iter().flatten().min() {
+                Some(due) => due.max(opening),
+                None if queue.waiting() > 0 && opening > now => opening,
+                None if queue.waiting() > 0 => now + EXPIRY,
+                None => Micros::MAX,
+            };
+            self.next_departure = self.next_departure.min(wake);
+            let is_held = has_others && !parts.others || has_stores && !parts.writes;
+            return is_held.then(|| queue.flow.queueing());
         }
     }
 
@@ -333,20 +342,29 @@ impl<C: Cipher> Client<C> {
         self.run_writes(host);
     }
 
-    fn depart(&mut self, group: GroupId, signs: bool, is_small: bool, host: &mut dyn Host) {
+    fn sign(&mut self, group: GroupId, host: &mut dyn Host) {
+        let limit = self.cx.queue(group).bandwidth.window();
+        while let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
+            self.start_batch(group, items);
+        }
+        self.run_writes(host);
+    }
+
+    fn depart(&mut self, group: GroupId, parts: Parts, is_small: bool, host: &mut dyn Host) {
+        if !parts.others {
+            self.sign(group, host);
+            return self.cx.send_queued(group);
+        }
         let Boarded { mut reads, updated, admitted_reads } = self.board(group);
         // A key's last call may have left its turn, which must not hold up the next.
         self.cx.send_queued(group);
         self.prepare_in_column(group, updated);
         self.run_writes(host);
-        let limit = self.cx.queue(group).bandwidth.window();
-        while signs && let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
-            self.cx.queue(group).buckets.spend_signature();
-            self.start_batch(group, items);
+        if parts.writes {
+            self.sign(group, host);
         }
-        self.run_writes(host);
         let now = self.cx.now.steady;
-        if !self.cx.tuning.is_busy(reads.len()) {
+        if !self.cx.is_busy(group, reads.len()) {
             let contended = reads.extract_if(.., |it| self.contended.contains(now, &it.id));
             for Wanted { id, readers, .. } in Vec::from_iter(contended) {
                 self.start_get(id, readers, None);

@@ -423,8 +423,11 @@ impl Registers {
             times: times.map(|times| Times { earlier, ..times }),
             is_full: self.is_full,
         };
-        let decision =
-            if woken == wakes { Decision::Pending } else { running.write().decide(&mut (), 0, &turn) };
+        let decision = if woken == wakes {
+            Decision::Pending
+        } else {
+            running.write().decide(&mut (), 0, &turn)
+        };
         let discard_after =
             if top.plaintext.is_some() { top.discard_after } else { Some(now.wall) };
         let identity = Top { ballot, discard_after, ..top.clone() };

@@ -403,7 +403,7 @@ impl Lookup {
                     }
                 }
             }
-            let is_busy = cx.tuning.is_busy(self.asked.len());
+            let is_busy = cx.is_busy(round.group, self.asked.len());
             if is_busy && !self.is_of_prepares() && !cx.jobs.has_looked(&self.readers[number]) {
                 for job in self.close(round, number) {
                     cx.jobs.note_look(job);

@@ -100,13 +100,7 @@ impl<C: Cipher> Client<C> {
 
     /// Queues a write of work that has begun, or with none a get that must decide its key. Any writes ahead
     /// of it stop waiting for a place.
-    pub(crate) fn admit_write(
-        &mut self,
-        job: JobId,
-        id: Id,
-        write: Option<Write>,
-        growth: Growth,
-    ) {
+    pub(crate) fn admit_write(&mut self, job: JobId, id: Id, write: Option<Write>, growth: Growth) {
         let writes = self.writes.entry(id).or_insert_with(|| Writes::new(id, Admission::Waiting));
         if writes.is_waiting() {
             writes.admission = Admission::Begun(None);

@@ -142,7 +142,11 @@ pub(super) fn merge(
             times: *times,
             is_full: shortage.is_some(),
         };
-        let decision = if copied < COPY_BYTES { write.decide(host, cx.jobs.token(entry.job), &turn) } else { Decision::Later };
+        let decision = if copied < COPY_BYTES {
+            write.decide(host, cx.jobs.token(entry.job), &turn)
+        } else {
+            Decision::Later
+        };
         entry.found = found.clone();
         copied += found.bytes().map_or(0, <[u8]>::len);
         match decision {

@@ -264,7 +264,11 @@ impl Writes {
     }
 
     /// Answers the call's offer. Returns false if it must wait.
-    fn answer(&mut self, cx: &mut Context<impl Cipher>, host: &mut dyn Host) -> Result<bool, Cause> {
+    fn answer(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        host: &mut dyn Host,
+    ) -> Result<bool, Cause> {
         let running = self.running.as_mut().expect("a call has made an offer");
         if running.timed.is_some() {
             return Ok(false);
