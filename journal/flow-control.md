@@ -121,7 +121,7 @@ together, so each member gets one packet. The first round of its gets is one [lo
 
 - A batch leaves at once if none is unanswered, or if it has 1,024 operations or 64 KiB of writes. So a lone operation never waits.
 - Otherwise it leaves when a round trip divided by the *window* has passed since the last, unless twice the window less one are unanswered.
-- A busy client also needs a token for each batch, and another to sign one: see [pacing](pacing.md).
+- A busy client's batches also wait for their place in a timetable: see [pacing](pacing.md).
 - Once a round trip, the window moves toward the round trip divided by twice the queueing, or by 2 ms if that is more. It
   stays between 1 and 32, and at most halves or doubles.
 - A client that is spread over eight or more groups *paces* its small batches, those of under 128 operations. The next one waits for eight times the queueing beyond 5 ms,

@@ -9,21 +9,45 @@ Waiting fixes that only if more work comes meanwhile. If all callers are waiting
 
 ## Design
 
-The code is `client/policy/pacing.rs`. Each group has two token buckets, which hold four tokens. A full batch needs none.
+The code is `client/policy/pacing.rs`. A busy client's batches leave by a timetable on the wall clock, so that different clients' reach a member together, and share its wake-up and its commit. Clocks that differ lose only that sharing.
 
-| A token for | Comes with | Or with | The time grows by itself for each 4 ms of queueing beyond |
-|---|---|---|---|
-| Any batch | 4 ms times the root of the number of groups, and 10 ms at most | 384 operations | 6 ms |
-| A signed batch | 14.5 ms | 256 writes | 2 ms |
+| | Up to three groups | Four or more |
+|---|---|---|
+| Lookups and later rounds leave at multiples of | 4 ms | 8 ms |
+| Signed batches leave 1 ms after multiples of | 12 ms | 16 ms |
 
-The time grows fourfold at most. Writes go with the batch that is nearest to their time, so they add no packet.
+A batch of 256 operations or 64 KiB leaves at once, and so does the first after 32 ms with none.
 
-A client is paced only if it begins over 3,000 operations a second, or has 256 under way, and then until that has halved. A *lull* is 1.5 ms, plus the queueing, in which a batch is held, no round is under way and no operation begins.
-It shows that nobody else is coming, so the client stops pacing for 16 ms. That doubles up to 256 ms while lulls recur, so callers that wait lose about 1% of their time.
+A client is busy if over 2,000 operations a second begin beside others, or 256 are under way, and then until that has halved. A *lull* is a time in which a batch is held, no round is under way and no operation begins.
+One of 1.5 ms, plus the queueing, shows that nobody else is coming, so the client stops pacing for 16 ms. That doubles up to 256 ms while lulls recur, so callers that wait lose about 1% of their time.
+
+Payments come in bursts of ten writes, a few hundred times a second, so most gaps between them would pass for lulls. An operation that ends a stillness of 1 ms was not waiting for another's result. It earns four times that stillness as *credit*, up to 48 ms, which later stillness spends.
 
 While a client is paced, its callers don't wake its thread, which looks eight times in a gap. With four groups or more, it also takes in replies only every 0.4 ms.
 
-## What was tried
+## The timetable
+
+These are trials in virtual time, with two clients and no liars. The first has 20 keys, 4,000 calls a second and a round trip of 20 ms.
+
+| | Requests a call | Bytes | Gets that took another round |
+|---|---|---|---|
+| No pacing | 5.07 | 4,389 | 0.05% |
+| Lookups and signed batches at the same instants | 6.21 | 10,270 | 5.2% |
+| The same, and those lookups wait for no commit | 3.91 | 5,698 | 2.2% |
+| **Signed batches 1 ms later** | 2.80 | 3,220 | 0.00% |
+
+**A shared timetable makes races likelier, unless it keeps reads and writes apart.** A lookup that arrives with another client's batch finds it committed on some members and not on others.
+
+The second has the wallet mix on 20,000 keys, at 17,000 calls a second and no distance. Pacing took its requests a call from 6.03 to 0.85, its bytes from 7,153 to 2,448, and its signatures checked from 0.75 to 0.09. A get's p99 rose from 0.6 to 3.9 ms.
+
+Gaps that doubled with the members' queueing were dropped. On a crowded machine they reached 48 ms, and a payment's median rose to 393 ms. The flow controller's window already slows a client whose members queue.
+
+## The first design: token buckets
+
+Each group had two buckets of four tokens. One token came with 4 ms times the root of the number of groups, or with 384 operations. A token to sign came with 14.5 ms, or 256 writes. Both times grew with queueing. It is in `experiments/tuning-after-0.4.0.patch`.
+It was replaced because each client kept its own time, so that two gateways cost each member two commits where one would do. The rest of this entry was measured with it.
+
+### What was tried
 
 These are single runs of 2 s on four cores of a machine that was also building. The same build varied by a tenth with no liars, and by a third with them, so these have none. The last column has one gateway, f = 1 and 12,000 operations a second. The stores were in memory, so no fsync is counted.
 
@@ -46,7 +70,7 @@ The constants were adjusted a little after these runs.
 - **One threshold** let pacing come and go near 3,000 a second, and each time refilled the buckets. With two, and one token to start with, the servers took 162 to 174 µs an operation at 3,500 a second, in place of 178 to 185.
 - **A longer lull under queueing** was built on a wrong count of packets, which seemed to show breaks under an open loop. The tool that counted them had itself taken most of a second. The change showed no gain, and was dropped.
 
-## What it costs
+### What it costs
 
 Each cell is the p50 and p99 in ms of a get, and then of a put, in one run of the wallet mix. The runs with liars compare builds that differ in other work too.
 
@@ -61,7 +85,7 @@ Each cell is the p50 and p99 in ms of a get, and then of a put, in one run of th
 These cores were full without pacing, which is why gets gain. **With cores to spare, a busy client's get waits up to one gap longer, and its put up to one of each kind.** A lone caller that shares a busy client waits so too.
 Eight callers of gets made a tenth fewer in one run, and 256 callers on one counter 12 to 15% fewer in two. Transfers from 16 callers were level.
 
-## What is left
+### What was left
 
 - **1,000 unpipelined connections** make about 11,000 operations a CPU-second here, with no liars, against a target of 17,000. Of those 92 µs, the load generator takes 14, the gateways 44 and the servers 35.
 - **Twelve groups cost 2.0 to 2.4 times as much as one**, in a closed loop with 1,024 operations in flight for each group, at f = 1: 22,500 to 27,200 a CPU-second, against 53,700. The target is 1.5. All 48 replicas shared four cores, so each group had a sixteenth of the one group's rate. The same rate for each needs more machines.

@@ -54,20 +54,24 @@ Only the first gains anything alone. The others take another 340 B once it has m
 So the p99 is at most three rounds. A busy reader of that key and 15 others took more in 2 of about 450 reads of it. A crowd is worse than before: beside bursts of 1,000 clients on the same four cores, 9 and 18 reads took over three rounds where 0 and 3 had,
 and their p99 was 127 and 83 ms where it had been 99 and 57. That is one run of each. Votes are now fetched only after a watch has come, which may also cost a hot key's get a round trip from afar. That was not measured.
 
+A second look costs a round trip. So the farther the members are, the more keys a lookup needs to count as busy: eight at least, one for each 250 µs, and 128 at most.
+
+The second look and the first watch are in the product. The other three changes gained nothing alone, and are only in `experiments/tuning-after-0.4.0.patch`.
+
 ## Popular values
 
-A busy client keeps the writes of popular keys, and their plaintexts. Its lookup gives one byte of each one's fingerprint, and the member that owes the value leaves it out if that matches.
-The whole fingerprint must still be the one that 2f+1 members give, so the cache only stands in for a member that shows contents. A false match, which is one changed value in 256, costs a second look.
+A busy client could keep the writes of popular keys, and give one byte of each one's fingerprint in its lookup, so that the member leaves out a value that matches. That is in the same patch.
 
 | µs an operation, in clusters that ran at once | Without | With | Bytes |
 |---|---|---|---|
 | Wallet mix, pipelined | 36.8, 38.9, 41.4, 34.0, 39.1, 41.1 | 34.9, 37.1, 38.3, 34.7, 37.3, 40.6 | 1,820 to 1,640 |
 | Uniform gets of 200,000 keys | 11.4, 9.7, 11.4, 10.0 | 11.8, 10.1, 12.2, 10.2 | 760 to 717 |
 
-So it gains 4% on skewed keys, and **costs 4% on uniform ones**, although a tenth of those are hits. The loss is spread over the allocator and the search for cells, which are no longer one run. It stays because real keys are skewed, and bytes between providers cost money.
-At first a key took its slot whenever it was read twice in a row there, which a sixth of uniform reads were. It now takes four reads to push another out.
+It gains 4% on skewed keys, and costs 4% on uniform ones, so it was left out.
 
 ## The client's own work
+
+These were measured on 0.4.0.
 
 | Change | Without | With |
 |---|---|---|
@@ -78,7 +82,7 @@ At first a key took its slot whenever it was read twice in a row there, which a 
 
 Together with the cache's cost, a uniform get is no cheaper than it was: 6.2 to 6.9 µs in the client before, and 6.2 to 7.0 after. A call also compares a value with those that it has before it hashes it, and a submission reads one clock in place of two. Neither was measured alone.
 
-[The same CMAC over RustCrypto's AES](../experiments/cmac-on-rustcrypto-aes.patch) lost, since that copies its round keys into wide registers for every block.
+The same CMAC over RustCrypto's AES lost, since that copies its round keys into wide registers for every block.
 
 ## What stands in the way
 
