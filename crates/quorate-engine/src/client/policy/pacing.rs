@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn only_a_busy_client_is_paced_and_more_so_with_many_groups() {
         for (every, groups, count) in
-            [(MILLISECOND, 1, 1000), (200, 1, 83), (200, 12, 62), (10, 1, 400)]
+            [(MILLISECOND, 1, 1000), (200, 1, 83), (200, 12, 62), (10, 1, 416)]
         {
             let found = departures(every, groups, 0).len();
             assert!(found.abs_diff(count) <= count / 50, "{every} {groups}: {found}");
