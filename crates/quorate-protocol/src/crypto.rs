@@ -104,16 +104,41 @@ pub enum HashDomain {
     Tag = 18,
 }
 
-struct Hasher(Sha256);
+/// Gathers a value's fields, since the library takes one long piece much faster than many short ones.
+struct Hasher {
+    state: Sha256,
+    pending: [u8; 192],
+    length: usize,
+}
+
+impl Hasher {
+    #[inline(never)]
+    fn take_long(&mut self, bytes: &[u8]) {
+        self.state.update(&self.pending[..std::mem::take(&mut self.length)]);
+        self.state.update(bytes);
+    }
+
+    #[inline(never)]
+    fn finish(&mut self) -> Digest {
+        self.state.update(&self.pending[..self.length]);
+        Digest(*self.state.finalize_reset().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+}
 
 impl std::io::Write for Hasher {
-    #[inline]
+    #[inline(always)]
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.0.update(bytes);
+        match self.pending.get_mut(self.length..self.length + bytes.len()) {
+            Some(room) => {
+                room.copy_from_slice(bytes);
+                self.length += bytes.len();
+            }
+            None => self.take_long(bytes),
+        }
         Ok(bytes.len())
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
         self.write(bytes).map(drop)
     }
@@ -125,10 +150,11 @@ impl std::io::Write for Hasher {
 
 impl Digest {
     /// Hashes the canonical encoding of `value`.
+    #[inline]
     pub fn of(domain: HashDomain, value: &(impl BorshSerialize + ?Sized)) -> Self {
-        let mut hasher = Hasher(Sha256::new_with_prefix([domain as u8]));
-        value.serialize(&mut hasher).expect("hashing can't fail");
-        Self(*hasher.0.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
+        let mut hasher = Hasher { state: Sha256::new(), pending: [0; _], length: 0 };
+        (domain as u8, value).serialize(&mut hasher).expect("hashing can't fail");
+        hasher.finish()
     }
 }
 

@@ -29,6 +29,7 @@ pub struct Path {
     pub siblings: Vec<Digest>,
 }
 
+#[inline]
 fn join(left: &Digest, right: &Digest) -> Digest {
     Digest::of(HashDomain::MerkleNode, &(left, right))
 }
@@ -53,6 +54,13 @@ impl Tree {
             start = end;
         }
         tree
+    }
+
+    /// The same, with one allocation.
+    pub fn over(leaves: impl ExactSizeIterator<Item = Digest>) -> Self {
+        let mut nodes = Vec::with_capacity(2 * leaves.len() + MAX_DEPTH);
+        nodes.extend(leaves);
+        Self::new(nodes)
     }
 
     /// The root.

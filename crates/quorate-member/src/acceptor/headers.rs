@@ -41,7 +41,13 @@ impl Headers {
         self.kept.front().map(|(at, ..)| *at)
     }
 
-    pub(super) fn keep(&mut self, now: Micros, write: &HashedWrite) {
+    /// It makes room first, or the queues would double in size for a few more than `most`.
+    #[inline]
+    pub(super) fn keep(&mut self, now: Micros, write: &HashedWrite, most: usize) {
+        if self.len() >= most {
+            self.kept.pop_front();
+            self.hashes.pop_front();
+        }
         let fingerprint = write.rank().fingerprint;
         self.kept.push_back((now, fingerprint, write.link().clone()));
         self.hashes.push_back(self.hasher.hash_one(fingerprint) as u32);

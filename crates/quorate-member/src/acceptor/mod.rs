@@ -369,7 +369,7 @@ impl Acceptor {
     }
 
     fn sweep(&mut self) {
-        self.tops.sweep(self.now);
+        self.tops.sweep(self.now, self.recent.first_place());
         self.keep_headers();
     }
 
@@ -815,7 +815,9 @@ impl Acceptor {
     /// Keeps the headers of the tops that have been replaced. The write that replaces a top can't find its
     /// header once that has left the table, so it is kept then.
     fn keep_headers(&mut self) {
-        self.recent.keep_headers(self.now, &mut self.tops.gone);
+        if !self.tops.gone.is_empty() {
+            self.recent.keep_headers(self.now, &mut self.tops.gone, self.settings.headers);
+        }
     }
 
     fn review(&mut self, key: Hashed) {

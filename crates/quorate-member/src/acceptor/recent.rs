@@ -19,7 +19,7 @@ use quorate_protocol::table::{Table, table};
 use quorate_protocol::time::Micros;
 
 /// Names a write of a recent batch, and does not keep that in memory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place(NonZeroU64);
 
 impl Place {
@@ -29,7 +29,7 @@ impl Place {
         Self(NonZeroU64::MIN.saturating_add(self.batch() * MAX_ITEMS as u64 + index as u64))
     }
 
-    fn first_of(batch: u64) -> Self {
+    pub(super) fn first_of(batch: u64) -> Self {
         Self(NonZeroU64::MIN.saturating_add(batch * MAX_ITEMS as u64))
     }
 
@@ -121,6 +121,11 @@ impl Recent {
         self.numbers.get(root).map(|number| Place::first_of(*number))
     }
 
+    /// The writes at all lower places have been forgotten.
+    pub(super) fn first_place(&self) -> Place {
+        Place::first_of(self.expired)
+    }
+
     /// The write at `place`, if its batch came at `since` or later.
     pub(super) fn write(&self, place: Place, since: Micros) -> Option<Held> {
         let kept = self.kept(place.batch()).filter(|kept| kept.arrival >= since)?;
@@ -133,14 +138,14 @@ impl Recent {
     }
 
     /// Keeps the headers of the writes at these places, and empties the list.
-    pub(super) fn keep_headers(&mut self, now: Micros, places: &mut Vec<Place>) {
+    pub(super) fn keep_headers(&mut self, now: Micros, places: &mut Vec<Place>, most: usize) {
         let write = |place: &Place| {
             let kept = self.batches.get(place.batch().checked_sub(self.expired)? as usize)?;
             Some(&kept.batch.writes()[place.index()])
         };
         for places in places.chunks(PREFETCHED) {
             places.iter().filter_map(write).for_each(prefetch);
-            places.iter().filter_map(write).for_each(|write| self.replaced.keep(now, write));
+            places.iter().filter_map(write).for_each(|write| self.replaced.keep(now, write, most));
         }
         places.clear();
     }

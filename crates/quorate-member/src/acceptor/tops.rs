@@ -353,15 +353,26 @@ impl Tops {
     }
 
     /// Takes the final tops that the minimum has passed out of the next slice, if that is due.
-    pub(super) fn sweep(&mut self, now: Micros) {
+    ///
+    /// A large table leaves those from the `recent` place on for the next sweep. Their batches are about to be
+    /// forgotten, and until then every one's header would have to be copied.
+    pub(super) fn sweep(&mut self, now: Micros, recent: Place) {
         if self.sweep_due().is_none_or(|due| now < due) {
             return;
         }
         self.needs_sweep &= self.swept > 0;
-        let (places, end) = (self.cells.places(), self.swept + SLICE);
+        let (places, end, minimum) = (self.cells.places(), self.swept + SLICE, self.minimum);
         let cells = self.cells.in_places(self.swept..end.min(places));
-        let passed = cells.filter(|(_, cell)| self.is_passed(cell) && !cell.top.is_open());
-        for keys in Vec::from_iter(passed.map(|(id, _)| self.hashed(id))).chunks(PREFETCHED) {
+        let passed =
+            cells.filter(|(_, cell)| cell.top.rank.ballot < minimum && !cell.top.is_open());
+        let mut leaving = Vec::new();
+        for (id, cell) in passed {
+            match places > SLICE && cell.place >= Some(recent) {
+                true => self.needs_sweep = true,
+                false => leaving.push(self.cells.hashed(id)),
+            }
+        }
+        for keys in leaving.chunks(PREFETCHED) {
             self.cells.prefetch_buckets(keys);
             keys.iter().for_each(|key| self.review(*key));
         }

@@ -66,6 +66,8 @@ pub struct Group {
     pub largest_commit: usize,
     /// The most notes that one commit has had.
     pub most_notes: usize,
+    /// How often member 0 has allocated memory.
+    pub allocations: u64,
     /// Whether member 0's disk is full.
     pub is_full: bool,
     /// For the members that start from now on.
@@ -118,6 +120,7 @@ impl Group {
             commit_time: 0,
             largest_commit: 0,
             most_notes: 0,
+            allocations: 0,
             is_full: false,
             tuning,
             markers: BTreeMap::new(),
@@ -225,7 +228,13 @@ impl Group {
             self.is_connected[member][self.member(peer)] = true;
         }
         let now = self.clock();
-        self.replicas[member].handle(now, event);
+        self.count(member, |replica| replica.handle(now, event));
+    }
+
+    /// Does some of a member's work, and counts member 0's allocations.
+    pub fn count(&mut self, member: usize, work: impl FnOnce(&mut Replica<Memory>)) {
+        let counts = allocation_counter::measure(|| work(&mut self.replicas[member]));
+        self.allocations += if member == 0 { counts.count_total } else { 0 };
     }
 
     fn post(&mut self, delay: Micros, to: usize, event: Event) {
@@ -290,7 +299,7 @@ impl Group {
             }
             for member in 0..4 {
                 let (now, mut outputs) = (self.clock(), Vec::new());
-                self.replicas[member].poll(now, &mut outputs);
+                self.count(member, |replica| replica.poll(now, &mut outputs));
                 outputs.into_iter().for_each(|output| self.act(member, output));
             }
             self.now += MILLISECOND;

@@ -2,6 +2,7 @@
 //! checks of answers would miss.
 
 mod absorption;
+mod allocations;
 mod audits;
 mod backlog;
 mod busy_clients;

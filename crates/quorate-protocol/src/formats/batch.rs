@@ -6,18 +6,16 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::ballot::Form;
 use super::votes::Bitmap;
-use super::write::{HashedWrite, Header, Write};
+use super::write::{HashedWrite, Header, Write, column};
 use crate::credential::Holder;
 use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Statement, Verified};
 use crate::merkle::Tree;
 use crate::record::{Id, Key, Proof, Record};
 use crate::storage::RecordRef;
-use crate::wire::MAX_FRAME;
 
 /// The most writes in a batch.
 pub const MAX_ITEMS: usize = 256;
@@ -42,13 +40,15 @@ pub struct Batch {
     pub essential: Bitmap,
 }
 
-/// The headers come first, and then all the ciphertexts, which are decoded into one allocation.
+/// Its writes are encoded as a column.
 impl BorshSerialize for Batch {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         let essential = Some(self.essential).filter(|it| !it.is_empty());
         (self.signature, self.writes.len() as u16, essential).serialize(writer)?;
-        for (id, Write { header, ciphertext }) in &self.writes {
-            (id, header, ciphertext.len() as u32).serialize(writer)?;
+        let mut encoder = column::Encoder::default();
+        for (id, write) in &self.writes {
+            id.serialize(writer)?;
+            encoder.head(write, writer)?;
         }
         self.writes.iter().try_for_each(|(_, write)| writer.write_all(&write.ciphertext))
     }
@@ -64,22 +64,12 @@ impl BorshDeserialize for Batch {
         if essential.is_some_and(|it| it.is_empty()) {
             return Err(Error::new(ErrorKind::InvalidData, "a batch has an empty set of marks"));
         }
-        let (mut writes, mut lengths) = (Vec::with_capacity(count.into()), [0_u32; MAX_ITEMS]);
-        for length in &mut lengths[..count.into()] {
-            let (id, header) =
-                (Id::deserialize_reader(reader)?, Header::deserialize_reader(reader)?);
-            writes.push((id, Write { header, ciphertext: Bytes::new() }));
-            *length = u32::deserialize_reader(reader)?;
+        let (mut writes, mut decoder) =
+            (Vec::with_capacity(count.into()), column::Decoder::default());
+        for _ in 0..count {
+            writes.push((Id::deserialize_reader(reader)?, decoder.head(reader)?));
         }
-        let total: u64 = lengths.into_iter().map(u64::from).sum();
-        let mut blob = Vec::with_capacity(total.min(MAX_FRAME as u64) as usize);
-        if (reader.take(total).read_to_end(&mut blob)? as u64) < total {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-        let mut blob = Bytes::from(blob);
-        for ((_, write), length) in writes.iter_mut().zip(lengths) {
-            write.ciphertext = blob.split_to(length as usize);
-        }
+        decoder.finish(writes.iter_mut().map(|(_, write)| write), reader)?;
         Ok(Self { writes, signature, essential: essential.unwrap_or_default() })
     }
 }
@@ -95,7 +85,7 @@ pub struct HashedBatch {
 }
 
 fn tree_of(writes: &[HashedWrite]) -> Tree {
-    Tree::new(writes.iter().map(HashedWrite::leaf).collect())
+    Tree::over(writes.iter().map(HashedWrite::leaf))
 }
 
 fn weight_of(writes: &[HashedWrite]) -> usize {
@@ -115,7 +105,8 @@ impl HashedBatch {
 
     /// Hashes a batch that `writer` sent, unless it is malformed.
     pub fn new(writer: Holder, Batch { writes, signature, .. }: Batch) -> Option<Self> {
-        let mut ids: Vec<Id> = writes.iter().map(|(id, _)| *id).collect();
+        let ids = writes.iter().map(|(id, _)| u128::from_le_bytes(id.0));
+        let mut ids = SmallVec::<[_; MAX_ITEMS]>::from_iter(ids);
         ids.sort_unstable();
         let is_new = |write: &Write| write.header.ballot.form == Form::Write;
         let is_well_formed = (1..=MAX_ITEMS).contains(&ids.len())
@@ -210,6 +201,7 @@ pub enum Held {
 impl Deref for Held {
     type Target = HashedWrite;
 
+    #[inline]
     fn deref(&self) -> &HashedWrite {
         match self {
             Self::Batched(batch, index) => &batch.writes[*index],

@@ -1,5 +1,7 @@
 //! A write: a header and a ciphertext, named by a fingerprint.
 
+pub(crate) mod column;
+
 use std::io::{Error, ErrorKind, Read};
 use std::num::NonZeroU32;
 use std::ops::Deref;
@@ -20,8 +22,19 @@ pub const LONGEST_TRAIL: usize = 4;
 ///
 /// It is empty if the write is a put that found no parent. [`Fingerprint::ABSENT`] ends it if the key
 /// was absent.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Trail(SmallVec<[Fingerprint; 1]>);
+
+/// A derived one would go through an iterator.
+impl Clone for Trail {
+    #[inline]
+    fn clone(&self) -> Self {
+        match self[..] {
+            [parent] => Self([parent].into()),
+            _ => Self(SmallVec::from_slice(self)),
+        }
+    }
+}
 
 impl FromIterator<Fingerprint> for Trail {
     /// Keeps the nearest [`LONGEST_TRAIL`].
@@ -33,25 +46,38 @@ impl FromIterator<Fingerprint> for Trail {
 impl Deref for Trail {
     type Target = [Fingerprint];
 
+    #[inline]
     fn deref(&self) -> &[Fingerprint] {
         &self.0
     }
 }
 
 impl BorshSerialize for Trail {
+    #[inline]
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         (self.len() as u8).serialize(writer)?;
         self.iter().try_for_each(|ancestor| ancestor.serialize(writer))
     }
 }
 
-impl BorshDeserialize for Trail {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
-        let length = usize::from(u8::deserialize_reader(reader)?);
-        if length > LONGEST_TRAIL {
-            return Err(Error::new(ErrorKind::InvalidData, "a trail has too many ancestors"));
+impl Trail {
+    #[inline]
+    fn read(length: u8, reader: &mut impl Read) -> std::io::Result<Self> {
+        match usize::from(length) {
+            0 => Ok(Self::default()),
+            1 => Ok(Self([Fingerprint::deserialize_reader(reader)?].into())),
+            2..=LONGEST_TRAIL => {
+                (0..length).map(|_| Fingerprint::deserialize_reader(reader)).collect()
+            }
+            _ => Err(Error::new(ErrorKind::InvalidData, "a trail has too many ancestors")),
         }
-        (0..length).map(|_| Fingerprint::deserialize_reader(reader)).collect()
+    }
+}
+
+impl BorshDeserialize for Trail {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::read(u8::deserialize_reader(reader)?, reader)
     }
 }
 
@@ -197,6 +223,7 @@ pub struct Write {
 
 impl Write {
     /// Whether it obeys the limits that every replica enforces.
+    #[inline]
     pub fn is_well_formed(&self) -> bool {
         let Header { ballot, inherited_origin, .. } = self.header;
         let is_of_its_form = match ballot.record_version() {
@@ -234,6 +261,7 @@ pub struct HashedWrite {
 
 impl HashedWrite {
     /// Hashes a write of `key`.
+    #[inline]
     pub fn new(key: Key, Write { header, ciphertext }: Write) -> Self {
         let digest = Digest::of(HashDomain::Ciphertext, &ciphertext[..]);
         let fingerprint = header.fingerprint(&key, &digest);
@@ -275,6 +303,7 @@ impl HashedWrite {
     }
 
     /// Its header.
+    #[inline]
     pub fn header(&self) -> &Header {
         &self.link.header
     }
@@ -290,16 +319,19 @@ impl HashedWrite {
     }
 
     /// Its ballot and fingerprint.
+    #[inline]
     pub fn rank(&self) -> Rank {
         Rank { ballot: self.header().ballot, fingerprint: self.fingerprint }
     }
 
     /// Its fingerprint, as a leaf of its writer's batch.
+    #[inline]
     pub fn leaf(&self) -> Digest {
         Digest(self.fingerprint.0)
     }
 
     /// The write, to be sent.
+    #[inline]
     pub fn write(&self) -> Write {
         Write { header: self.header().clone(), ciphertext: self.ciphertext.clone() }
     }

@@ -41,6 +41,10 @@ impl Faults {
 
     /// The writes of a batch that 2f+1 members have accepted. It takes one bitmap for each member.
     pub fn accepted_by_quorum(self, accepted: impl IntoIterator<Item = Bitmap>) -> Bitmap {
+        let accepted = SmallVec::<[Bitmap; 10]>::from_iter(accepted);
+        if accepted.len() <= 2 * self.0 {
+            return Bitmap::EMPTY;
+        }
         // Element i has the writes that more than i members have accepted.
         let mut reached: SmallVec<[Bitmap; 8]> = smallvec![Bitmap::EMPTY; 2 * self.0 + 1];
         for bitmap in accepted {

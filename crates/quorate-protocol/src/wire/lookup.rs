@@ -11,7 +11,7 @@ use crate::bounded;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::State;
 use crate::formats::messages::Prepare;
-use crate::formats::write::Write;
+use crate::formats::write::{Write, column};
 use crate::record::{Fingerprint, Id};
 use crate::time::Micros;
 
@@ -50,7 +50,7 @@ pub struct Found {
     #[borsh(deserialize_with = "bounded::list::<MAX_LOOKUP, _>")]
     pub open: Vec<OpenTop>,
     /// By the key's number, in rising order.
-    #[borsh(deserialize_with = "bounded::list::<MAX_LOOKUP, _>")]
+    #[borsh(serialize_with = "write_cells", deserialize_with = "read_cells")]
     pub cells: Vec<(u16, Cell)>,
     /// The replica's wall clock as it answered. A time has passed only if f+1 members say so.
     pub clock: Micros,
@@ -68,7 +68,7 @@ pub struct OpenTop {
 }
 
 /// What a replica shows of one key, beyond its fingerprint.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Cell {
     /// The top, which was asked for, or is so new that the member which was asked may hold another.
     Value(Write),
@@ -77,12 +77,16 @@ pub enum Cell {
 }
 
 impl Cell {
+    fn value(&self) -> Option<&Write> {
+        match self {
+            Self::Value(write) => Some(write),
+            Self::Deferred => None,
+        }
+    }
+
     /// Whether an honest replica may hold its write.
     pub fn is_well_formed(&self) -> bool {
-        match self {
-            Self::Value(write) => write.is_well_formed(),
-            Self::Deferred => true,
-        }
+        self.value().is_none_or(Write::is_well_formed)
     }
 }
 
@@ -148,4 +152,29 @@ fn read_ids(reader: &mut impl Read) -> Result<Vec<Id>> {
 
 fn read_fingerprints(reader: &mut impl Read) -> Result<Vec<Fingerprint>> {
     Ok(read_arrays(reader)?.map(Fingerprint).collect())
+}
+
+/// Their values are encoded as a column, so they share one allocation once decoded.
+fn write_cells(cells: &[(u16, Cell)], out: &mut impl std::io::Write) -> Result<()> {
+    let mut encoder = column::Encoder::default();
+    (cells.len() as u32).serialize(out)?;
+    for (number, cell) in cells {
+        (number, cell.value().is_some()).serialize(out)?;
+        cell.value().map_or(Ok(()), |write| encoder.head(write, out))?;
+    }
+    cells.iter().filter_map(|it| it.1.value()).try_for_each(|it| out.write_all(&it.ciphertext))
+}
+
+fn read_cells(reader: &mut impl Read) -> Result<Vec<(u16, Cell)>> {
+    let mut decoder = column::Decoder::default();
+    let mut cells = bounded::items(reader, MAX_LOOKUP, |reader| {
+        let (number, has_value) = <(u16, bool)>::deserialize_reader(reader)?;
+        Ok((number, if has_value { Cell::Value(decoder.head(reader)?) } else { Cell::Deferred }))
+    })?;
+    let values = cells.iter_mut().filter_map(|(_, cell)| match cell {
+        Cell::Value(write) => Some(write),
+        Cell::Deferred => None,
+    });
+    decoder.finish(values, reader)?;
+    Ok(cells)
 }

@@ -3,10 +3,19 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proptest::collection::vec;
+use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use quorate_protocol::crypto::{Digest, HashDomain, Signature};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::Batch;
+use quorate_protocol::formats::write::{DiscardTime, Header, LONGEST_TRAIL, Write};
 use quorate_protocol::map::MapBody;
-use quorate_protocol::wire::{FrameError, MAX_FRAME, Reply, Request, read_frame, write_frame};
+use quorate_protocol::record::{Fingerprint, Id};
+use quorate_protocol::wire::{
+    Cell, Found, FrameError, MAX_FRAME, Reply, Request, read_frame, write_frame,
+};
+use sha2::{Digest as _, Sha256};
 
 use crate::messages;
 
@@ -75,7 +84,42 @@ fn edited(mut bytes: Vec<u8>, edits: &[(Index, u8)]) -> Vec<u8> {
     bytes
 }
 
+/// A write with any of the optional fields. Its ballot is often its neighbour's.
+fn any_write() -> impl Strategy<Value = Write> {
+    let ballot =
+        || (0..3u64).prop_map(|it| if it == 0 { Ballot::ZERO } else { Ballot::at(Era(1), it) });
+    let trail = vec(any::<[u8; 24]>().prop_map(Fingerprint), 0..=LONGEST_TRAIL);
+    let header = (ballot(), option::of(ballot()), any::<Option<u32>>(), trail, 0..4u8);
+    (header, vec(any::<u8>(), 0..40)).prop_map(|(header, ciphertext)| {
+        let (ballot, inherited_origin, discard, trail, flags) = header;
+        let (trail, flags) = (trail.into_iter().collect(), borsh::from_slice(&[flags]).unwrap());
+        let header =
+            Header { ballot, inherited_origin, discard: discard.map(DiscardTime), trail, flags };
+        Write { header, ciphertext: ciphertext.into() }
+    })
+}
+
 proptest! {
+    #[test]
+    fn columns_keep_every_field_of_their_writes(writes in vec(option::of(any_write()), 0..8), edits in vec(any::<(Index, u8)>(), 1..3)) {
+        let cells = (0..).zip(writes.iter().cloned().map(|it| it.map_or(Cell::Deferred, Cell::Value)));
+        let found = Box::new(Found { cells: cells.collect(), ..Found::default() });
+        let reply = Reply::Found { request: 1, found };
+        let writes = writes.into_iter().flatten().map(|it| (Id([7; 16]), it)).collect();
+        let batch = Batch { writes, signature: Signature([1; 64]), essential: Default::default() };
+        let request = Request::Write { request: 1, batch: batch.into() };
+        survives_any_chunking(vec![&reply], 100);
+        survives_any_chunking(vec![&request], 100);
+        prop_assert!(is_refused_or_canonical::<Reply>(&edited(frame(&reply), &edits)));
+        prop_assert!(is_refused_or_canonical::<Request>(&edited(frame(&request), &edits)));
+    }
+
+    #[test]
+    fn a_digest_does_not_depend_on_how_its_value_is_cut(pieces in vec(vec(any::<u8>(), 0..260), 0..6)) {
+        let whole = Sha256::digest(borsh::to_vec(&(HashDomain::Facts as u8, &pieces)).unwrap());
+        prop_assert!(whole.starts_with(&Digest::of(HashDomain::Facts, &pieces).0));
+    }
+
     #[test]
     fn streams_survive_any_chunking(picks in vec(any::<Index>(), 0..8), chunk in 1..600usize) {
         survives_any_chunking(picks.iter().map(|pick| &pick.get(&REQUESTS).1).collect(), chunk);

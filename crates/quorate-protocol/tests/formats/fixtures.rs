@@ -18,7 +18,7 @@ use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
 use quorate_protocol::incarnation::{Condition, Remedy};
 use quorate_protocol::offence::Offence;
 use quorate_protocol::status::Cause;
-use quorate_protocol::wire::{Cell, Denial, Refusal, Reply, Request, VERSION, write_frame};
+use quorate_protocol::wire::{Denial, Refusal, Reply, Request, VERSION, write_frame};
 use sha2::{Digest, Sha256};
 
 use crate::{messages, samples};
@@ -81,7 +81,6 @@ fn the_version_and_the_variants_within_messages_are_pinned() {
         format!("{VERSION}\n"),
         variants::<Denial>(),
         variants::<Refusal>(),
-        variants::<Cell>(),
         variants::<Ask>(),
         variants::<Tell>(),
         variants::<Verdict>(),

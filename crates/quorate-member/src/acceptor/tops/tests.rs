@@ -88,7 +88,7 @@ fn it_shows_what_a_table_that_forgets_nothing_would() {
                 }
                 _ => {}
             }
-            tops.sweep(step * 1000);
+            tops.sweep(step * 1000, Place::first_of(0));
             model.check(&tops, key.id);
             model.check(&tops, id(rng.random_range(0..keys)));
         }
@@ -106,15 +106,31 @@ fn a_large_table_empties_in_slices_and_gives_its_memory_back() {
     tops.begin_commit();
     tops.landed();
     tops.raise_minimum(ballot(2));
-    (0..3).for_each(|_| tops.sweep(0));
+    (0..3).for_each(|_| tops.sweep(0, Place::first_of(0)));
     assert_eq!(tops.cells.len(), keys - SLICE / 2);
     // The sweep has already passed some of the tops that this frees.
     tops.raise_minimum(ballot(3));
     let mut now = 0;
     while let Some(due) = tops.sweep_due() {
         now = now.max(due);
-        tops.sweep(now);
+        tops.sweep(now, Place::first_of(0));
     }
     assert!(now <= 2 * SWEEP, "{now}");
     assert_eq!((tops.backlog(), tops.cells.places(), tops.restless.room()), (0, 0, 1));
+}
+
+#[test]
+fn a_large_table_keeps_a_top_until_its_batch_is_forgotten() {
+    let (mut tops, keys) = (Tops::new(1, ballot(0), []), 2 * SLICE);
+    for number in 0..keys {
+        let place = Place::first_of(number as u64 % 2);
+        tops.stage(tops.hashed(id(number)), top(1, State::Final), Some(place));
+    }
+    tops.begin_commit();
+    tops.landed();
+    tops.raise_minimum(ballot(2));
+    for (forgotten, left) in [(0, keys), (1, keys / 2), (2, 0)] {
+        (0..2).for_each(|_| tops.sweep(tops.sweep_due().unwrap(), Place::first_of(forgotten)));
+        assert_eq!(tops.backlog(), left);
+    }
 }
