@@ -12,8 +12,6 @@ pub(crate) enum Action {
     Apply(KeyAction),
     /// Reads the value, after making sure that no earlier update can still change it.
     Settle,
-    /// Holds the key's lane for a call.
-    Join,
 }
 
 /// The kinds of operation that the store has.
@@ -132,7 +130,6 @@ impl Action {
         match self {
             _ if self.is_read() => Method::Get,
             Self::Settle => Method::Settle,
-            Self::Join => Method::Call,
             _ if self.is_blind() => Method::Overwrite,
             _ => Method::Update,
         }
@@ -142,7 +139,6 @@ impl Action {
         match self {
             Self::Apply(action) => action.apply(cell),
             Self::Settle => cell.show(),
-            Self::Join => unreachable!("a call is not applied to one key"),
         }
     }
 }

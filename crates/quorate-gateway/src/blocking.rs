@@ -18,7 +18,7 @@ use self::pop::Step;
 use crate::call::Call;
 use crate::command::{self, Work};
 use crate::deadlines::Arrival;
-use crate::pipeline::{Pipeline, Try};
+use crate::pipeline::{Pipeline, Request, Try};
 use crate::resp::Reply;
 use crate::session::{Plan, Session};
 use crate::store::{Failure, Store};
@@ -43,10 +43,8 @@ pub(crate) fn advance<S: Store>(
         return true;
     }
     let step = pop.poll(cx, last_try == Try::FoundNothing, means);
-    if step.is_ready() {
-        // This also asks the kernel whether the peer has closed.
-        (lanes.received, lanes.is_patient) = (lanes.sender.receive(now), false);
-    }
+    // This also asks the kernel whether the peer has closed.
+    let received = if step.is_ready() { lanes.sender.receive(now) } else { Default::default() };
     session.ended |= lanes.sender.has_ended();
     let command = command::find(pop.spec.name.as_bytes()).expect("it is a command");
     let work = match &step {
@@ -68,6 +66,7 @@ pub(crate) fn advance<S: Store>(
     session.pop.take_if(|_| pipeline.last_try == Try::None);
     let (plan, arrival) =
         (Plan { command: Some(command), work }, Arrival { read: now, earliest: now });
-    pipeline.push(plan, 0, usize::MAX, session.protocol, arrival);
+    let (size, room, protocol) = (0, usize::MAX, session.protocol);
+    pipeline.push(plan, Request { size, room, protocol, arrival, is_patient: false }, || received);
     true
 }

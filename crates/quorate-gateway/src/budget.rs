@@ -138,6 +138,8 @@ struct Ledger {
     held: AtomicUsize,
     /// The part of `held` that is input read ahead.
     backlog: AtomicUsize,
+    /// The largest value that its calls have read, since the connection last asked.
+    largest: AtomicUsize,
     /// A permit for each thread that its slow runs may take.
     workers: Arc<Semaphore>,
 }
@@ -189,7 +191,14 @@ impl Account {
     pub(crate) fn new(budget: Arc<Budget>) -> Self {
         let workers = Semaphore::new(WORKERS).into();
         Self {
-            ledger: Ledger { budget, held: 0.into(), backlog: 0.into(), workers }.into(),
+            ledger: Ledger {
+                budget,
+                held: 0.into(),
+                backlog: 0.into(),
+                largest: 0.into(),
+                workers,
+            }
+            .into(),
             own: 0,
         }
     }
@@ -242,6 +251,11 @@ impl Account {
         self.ledger.take(bytes, is_oldest, &mut self.own)
     }
 
+    /// The largest value that its calls have read since it last asked.
+    pub(crate) fn take_largest(&self) -> usize {
+        self.ledger.largest.swap(0, Relaxed)
+    }
+
     pub(crate) fn reservation(&self) -> Reservation {
         Reservation { ledger: self.ledger.clone(), bytes: 0 }
     }
@@ -276,6 +290,11 @@ impl Reservation {
 
     pub(crate) fn workers(&self) -> &Arc<Semaphore> {
         &self.ledger.workers
+    }
+
+    /// Tells the connection the sizes of values that a call has read, which its reply need not show.
+    pub(crate) fn saw(&self, sizes: impl Iterator<Item = usize>) {
+        self.ledger.largest.fetch_max(sizes.max().unwrap_or(0), Relaxed);
     }
 
     /// Sets `bytes` more aside, or returns false if they don't fit.

@@ -7,24 +7,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{FutureExt, TryFutureExt};
-use quorate_client::{Client, Content, Declared, History, Pager, Reason, TransactionId};
+use quorate_client::{Content, Declared, History, Pager, Reason, TransactionId};
 use quorate_commands::Pages;
-use quorate_engine::composite::{Keep, Provenance};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::action::convert;
 use crate::budget::{Charge, NO_MEMORY, Purpose, Reservation};
 use crate::clients::Current;
 use crate::guest::Guest;
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::limits::ALLOWANCE;
 use crate::listing::Listing;
-use crate::mend::{self, Mend, Values};
 use crate::order::{Judge, SUPERSEDED};
 use crate::reading::EarlyReading;
 use crate::resources::Resources;
 use crate::resp::Reply;
 use crate::scripts;
+use crate::snapshot::Snapshot;
 use crate::steps::Outcome;
 use crate::store::{Done, Failure, Found};
 use crate::transaction::{Halt, Transaction, Watched};
@@ -44,9 +42,9 @@ pub(crate) type Fits = Box<dyn FnMut(usize) -> bool + Send>;
 pub(crate) enum Call {
     Transact(Box<Transaction>),
     Watch(Vec<(Bytes, Watched)>),
-    /// Follows the gets of an `MGET` or `EXISTS`, and reads the keys again until they show one instant.
-    /// The first is that command's, and the others are those of its riders.
-    Mend(Vec<Mend>),
+    Snapshot(Box<Snapshot>),
+    /// Ends the earlier writes of these keys, and no other connection's.
+    Settle(Vec<Bytes>),
     Resolve(TransactionId),
     List(Box<Listing>),
 }
@@ -57,7 +55,8 @@ impl Call {
         match self {
             Self::Transact(transaction) => transaction.keys().cloned().collect(),
             Self::Watch(keys) => keys.iter().map(|(key, _)| key.clone()).collect(),
-            Self::Mend(mends) => mends[0].keys.clone(),
+            Self::Snapshot(snapshot) => snapshot.keys.clone(),
+            Self::Settle(keys) => keys.clone(),
             Self::Resolve(_) | Self::List(_) => Vec::new(),
         }
     }
@@ -117,14 +116,19 @@ impl Call {
                     .for_each(|((_, watched), version)| _ = watched.set(version));
                 Some(Reply::OK)
             }
-            Self::Mend(mends) => {
-                let names = Vec::from_iter(mends.iter().flat_map(|it| &it.keys).map(Bytes::len));
-                let _charge = charge(resources, names, mends[0].bytes_held(), latest).await?;
-                let read = async |mend| {
-                    by(latest, Mend::read(mend, |gets| get_all(client(), gets, mend))).await?
-                };
-                let results = join_all(mends.iter().map(read)).await;
-                Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
+            Self::Snapshot(snapshot) => {
+                let gets = by(latest, snapshot.measure(client(), deadline, &mut fits)).await??;
+                let gets = gets.ok_or_else(|| Failure::not_applied(NO_ROOM))?;
+                resources.room.saw(gets.iter().map(|get| get.1.bytes_read()));
+                // The charge takes the place of that room.
+                fits(0);
+                let names = Vec::from_iter(gets.iter().map(|get| get.0.len()));
+                let _charge = charge(resources, names, snapshot.bytes_held(&gets), latest).await?;
+                Some(by(latest, snapshot.read(client(), gets)).await??).filter(|it| fits(it.size()))
+            }
+            Self::Settle(keys) => {
+                by(latest, settle_all(&keys, resources, deadline, |_| ())).await??;
+                Some(Reply::OK)
             }
             Self::List(listing) => Some(listing.run(resources, deadline, fits).await?),
             Self::Resolve(id) => {
@@ -166,14 +170,25 @@ pub(crate) async fn settle(
     resources: &Resources,
     deadline: Instant,
 ) -> Result<(), Failure> {
+    if keys.is_empty() {
+        return Ok(());
+    }
+    let settled = settle_all(keys, resources, deadline, |key| transaction.note_settled(key));
+    Box::pin(while_wanted(transaction.judge(), latest(deadline), settled)).await?
+}
+
+async fn settle_all(
+    keys: &[Bytes],
+    resources: &Resources,
+    deadline: Instant,
+    note: impl Fn(&Bytes),
+) -> Result<(), Failure> {
     for keys in keys.chunks(SETTLES_AT_ONCE) {
         let names = Vec::from_iter(keys.iter().map(Bytes::len));
         let _charge = charge(resources, names, 0, deadline).await?;
-        let client = resources.client_until(deadline);
-        let settle =
-            |key| client.settle_content(key).map_ok(move |_| transaction.note_settled(key));
-        let settled = try_join_all(keys.iter().map(settle));
-        let settled = while_wanted(transaction.judge(), latest(deadline), settled).await?;
+        let (client, note) = (resources.client_until(deadline), &note);
+        let settle = |key| client.settle_content(key).map_ok(move |_| note(key));
+        let settled = try_join_all(keys.iter().map(settle)).await;
         settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
     }
     Ok(())
@@ -305,14 +320,15 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
 ) -> Result<Option<T>, Failure> {
     let charge = charge(resources, keys.iter().map(|key| key.name.len()), 0, latest).await?;
     let reply = Arc::<Mutex<Option<T>>>::default();
-    let (own, guest) = (reply.clone(), judge.guest());
+    let (own, guest, room) = (reply.clone(), judge.guest(), resources.room.clone());
     let run = move |context: &mut Context,
-                    contents: &mut [_],
+                    contents: &mut [Option<Content>],
                     annotations: &mut [_],
                     written: &mut [_],
                     histories: &mut [_]| {
         // The client keeps this function for as long as the transaction, even if that is given up.
         let _charge = &charge;
+        room.saw(contents.iter().flatten().map(|it| it.bytes.len()));
         guest.iter().for_each(|guest| guest.begin_run());
         function(context, contents, annotations, written, histories).map(|result| {
             guest.iter().for_each(|guest| guest.end_run(result.replies()));
@@ -359,12 +375,6 @@ pub(crate) async fn resolve(clients: &Current, id: TransactionId) -> Option<bool
             Err(_) => sleep(RESOLVE_AGAIN).await,
         }
     }
-}
-
-async fn get_all(client: Client, gets: Vec<(Vec<u8>, Provenance)>, mend: &Mend) -> Values {
-    let keep = if mend.wants_values() { Keep::Value } else { Keep::Presence };
-    let seen = client.snapshot_after(gets, keep).await?;
-    Ok(seen.into_iter().map(|seen| seen.content.map(convert)).collect())
 }
 
 /// Waits for a step that writes nothing of its caller's.

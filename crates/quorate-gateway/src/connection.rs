@@ -14,7 +14,6 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::Strangers;
 use crate::blocking::{self, Lookout};
 use crate::budget::{Account, Budget};
-use crate::command::Work;
 use crate::deadlines::{Arrival, Deadlines};
 use crate::guesses::Source;
 use crate::heartbeat::{Left, Waits, Watch};
@@ -28,7 +27,7 @@ use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::{Arrivals, Sender};
 use crate::output::Output;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, Request};
 use crate::resp::{Excess, MAX_REQUEST, Parsed, Parser, Reply};
 use crate::scripts::Scripts;
 use crate::session::{Plan, Session};
@@ -83,16 +82,18 @@ pub(crate) async fn serve<S: Store>(
     let (id, Accepted { source, watch, delay }) = (sender.id as i64, accepted);
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
-    let lanes = Lanes::new(shared.store.clone(), deadlines, window, sender.clone());
+    let lanes =
+        Lanes::new(shared.store.clone(), (deadlines, window), sender.clone(), shared.is_ordered);
     let mut connection = Connection {
         socket: &mut socket,
         id,
         shared,
+        sender: &sender,
         waits: Waits::new(watch, delay),
         account: Account::new(shared.budget.clone()),
         session: Session::new(id, source, shared.users.clone(), shared.scripts.clone()),
         is_stranger: true,
-        pipeline: Pipeline::new(lanes, shared.is_ordered),
+        pipeline: Pipeline::new(lanes),
         parser: Parser::new(),
         input: Input::new(),
         consumed: 0,
@@ -109,7 +110,7 @@ pub(crate) async fn serve<S: Store>(
         if !is_stopping && stopping.as_mut().poll(cx).is_ready() {
             (is_stopping, connection.session.ended) = (true, true);
             connection.pipeline.lanes.deadlines.stop_renewing(Instant::now());
-            connection.pipeline.lanes.stop_waiting();
+            connection.pipeline.lanes.stop_waiting(cx);
         }
         if sender.is_killed() {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
@@ -131,6 +132,7 @@ struct Connection<'a, T, S: Store> {
     socket: T,
     id: i64,
     shared: &'a Shared<S>,
+    sender: &'a Sender,
     waits: Waits,
     account: Account,
     session: Session,
@@ -170,10 +172,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         if (intake != Intake::Drained || !self.parser.is_between_requests())
             && self.input.may_have_waited()
         {
-            self.pipeline.lanes.sender.may_hide_close();
+            self.sender.may_hide_close();
         }
         if intake == Intake::Full {
-            self.input.received(&self.pipeline.lanes.sender);
+            self.input.received(self.sender);
         }
         let made_room = self.run(cx, arrival)?;
         if self.pipeline.is_cut() {
@@ -189,7 +191,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         }
         if intake != Intake::Drained {
             self.pipeline.lanes.deadlines.left_unread();
-            self.pipeline.lanes.sender.has_read();
+            self.sender.has_read();
         }
         let left = Left {
             input: intake == Intake::TurnOver,
@@ -233,15 +235,14 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         loop {
             self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival);
             self.record_memory();
-            let has_ended = self.pipeline.start(&self.account, self.output.len() < ALLOWANCE);
+            self.pipeline.lanes.start(cx, &self.account, self.output.len() < ALLOWANCE);
             if !self.pipeline.lanes.exchange(cx, &mut self.account)
-                && !has_ended
-                && !self.pipeline.poll_alarm(cx, Instant::now())
+                && !self.pipeline.poll_alarm(cx, arrival.read)
+                && !self.pipeline.lanes.steps.has_reply()
             {
                 break;
             }
         }
-        self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival);
         let (lookout, store) = (&self.shared.lookout, &self.shared.store);
         if blocking::advance(cx, (&mut self.session, &mut self.pipeline), (lookout, store)) {
             cx.waker().wake_by_ref();
@@ -297,7 +298,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             if self.session.ended || self.pipeline.lanes.fences() >= MAX_FENCES {
                 self.session.ended = true;
                 if self.input.poll_discard(cx, &mut self.socket).is_ready() {
-                    self.pipeline.lanes.abandon();
+                    self.pipeline.lanes.abandon(cx);
                 }
                 return Ok(Intake::Ended);
             }
@@ -352,7 +353,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             Ok(Some(Parsed::Request(size))) => (self.session.interpret(self.parser.words()), size),
             Ok(Some(Parsed::Refused(excess))) => {
                 if matches!(excess, Excess::Request(room) if room < MAX_REQUEST) {
-                    self.pipeline.note_shed(arrival);
+                    self.pipeline.note_shed();
                 }
                 (refusal(self.session.refuse(Reply::error(excess))), 0)
             }
@@ -364,17 +365,14 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         self.pipeline.lanes.deadlines.library = self.session.library;
         let had_more = std::mem::replace(&mut self.has_more, !self.input.buffer.is_empty());
         if let Some(plan) = plan {
-            let lanes = &mut self.pipeline.lanes;
-            if plan.work.as_ref().is_ok_and(|work| match work {
-                Work::Each { action, .. } => !action.is_read(),
-                Work::Call(call) => call.may_write(),
-            }) {
-                lanes.received = self.input.received(&lanes.sender);
-            }
-            lanes.is_patient =
-                self.session.library == Library::Silent && (had_more || self.has_more);
-            let size = size.max(std::mem::take(&mut self.consumed));
-            self.pipeline.push(plan, size, room, self.session.protocol, arrival);
+            let request = Request {
+                size: size.max(std::mem::take(&mut self.consumed)),
+                room,
+                protocol: self.session.protocol,
+                arrival,
+                is_patient: self.session.library == Library::Silent && (had_more || self.has_more),
+            };
+            self.pipeline.push(plan, request, || self.input.received(self.sender));
         }
         true
     }
@@ -393,11 +391,11 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             } else if !is_needed && !self.account.may_look_out() {
                 return Ok(Intake::Full);
             }
-            let sender = &self.pipeline.lanes.sender;
+            let sender = self.sender;
             let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket, sender)?
             else {
                 if self.input.has_ended {
-                    self.pipeline.lanes.abandon();
+                    self.pipeline.lanes.abandon(cx);
                 }
                 return Ok(Intake::Full);
             };

@@ -18,8 +18,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::library::Library;
-use crate::limits::LONGEST_STALL;
-use crate::steps::{Step, StepId};
 
 /// Any socket takes this much at once, so the sender of less has no more of it waiting.
 const SOCKET_BYTES: usize = 16 << 10;
@@ -30,6 +28,16 @@ pub(crate) struct Arrival {
     pub(crate) read: Instant,
     /// Earlier than `read` if the thread has just been paused.
     pub(crate) earliest: Instant,
+}
+
+/// When a command came, and how long it may take.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    /// When its timeout begins.
+    pub(crate) arrived: Instant,
+    pub(crate) may_write: bool,
+    /// Whether it is a write that may wait out a stall of the cluster.
+    pub(crate) is_patient: bool,
 }
 
 /// What a connection has been sent since it last had nothing to answer.
@@ -47,12 +55,13 @@ struct Burst {
 
 pub(crate) struct Deadlines {
     timeout: Duration,
+    margin: Duration,
     pub(crate) library: Library,
     burst: Burst,
     /// When the peer last had a reply to read.
     replied: Instant,
     /// The steps that have been held back.
-    held_back: Range<StepId>,
+    held_back: Range<u64>,
     /// When all that the peer had sent had been read.
     drained: Instant,
     /// Whether input has been left unread since then.
@@ -86,6 +95,7 @@ impl Deadlines {
     pub(crate) fn new(timeout: Duration, now: Instant) -> Self {
         Self {
             timeout,
+            margin: timeout / 8,
             library: Library::default(),
             burst: Burst::default(),
             replied: now,
@@ -174,12 +184,9 @@ impl Deadlines {
     }
 
     /// Whether each reply before a step begins its timeout anew.
-    pub(crate) fn is_renewed(&self, id: StepId, step: &Step) -> bool {
-        self.held_back.contains(&id) && self.may_renew(step.arrived, step.may_write)
-    }
-
-    fn may_renew(&self, arrived: Instant, may_write: bool) -> bool {
-        !(self.is_timed_whole() || may_write && self.may_be_given_up(arrived))
+    pub(crate) fn is_renewed(&self, step: u64, terms: Terms) -> bool {
+        self.held_back.contains(&step)
+            && !(self.is_timed_whole() || terms.may_write && self.may_be_given_up(terms.arrived))
     }
 
     /// Whether a long pipeline's last reply is half a timeout old, and the next would renew its timeouts.
@@ -187,26 +194,18 @@ impl Deadlines {
         self.is_long() && self.stopping_since.is_none() && self.replied + self.timeout / 2 <= now
     }
 
-    /// When the timeout of a command begins, as things stand.
-    pub(crate) fn start(&self, arrived: Instant, may_write: bool, is_held_back: bool) -> Instant {
-        let is_renewed = is_held_back && self.may_renew(arrived, may_write);
+    /// When the timeout of a step ends, as things stand.
+    pub(crate) fn of(&self, step: u64, terms: Terms) -> Instant {
+        if !self.is_renewed(step, terms) {
+            return terms.arrived + self.timeout;
+        }
         let replied = self.stopping_since.map_or(self.replied, |since| since.min(self.replied));
-        if is_renewed { arrived.max(replied) } else { arrived }
+        terms.arrived.max(replied) + self.timeout
     }
 
-    pub(crate) fn of(&self, id: StepId, step: &Step) -> Instant {
-        self.start(step.arrived, step.may_write, self.held_back.contains(&id)) + self.timeout
-    }
-
-    /// When a step must have ended, if its peer stays.
-    pub(crate) fn limit_of(&self, id: StepId, step: &Step) -> Instant {
-        self.of(id, step) + self.grace(step.arrived, step.is_patient)
-    }
-
-    /// How long a command may go on past its timeout.
-    pub(crate) fn grace(&self, arrived: Instant, is_patient: bool) -> Duration {
-        let is_patient = is_patient && !self.waited_through_pause(arrived);
-        if is_patient { LONGEST_STALL } else { Duration::ZERO }
+    /// Whether a command may go on past its timeout, if its peer stays.
+    pub(crate) fn is_patient(&self, terms: Terms) -> bool {
+        terms.is_patient && !self.waited_through_pause(terms.arrived)
     }
 
     fn waited_through_pause(&self, arrived: Instant) -> bool {
@@ -222,7 +221,7 @@ impl Deadlines {
     /// The least time that an operation is started with, since a hurried write is likely to end as
     /// unknown. An operation that has not ended this long after its deadline is given up.
     pub(crate) fn margin(&self) -> Duration {
-        self.timeout / 8
+        self.margin
     }
 
     pub(crate) fn replied(&mut self, at: Instant) {
@@ -273,13 +272,18 @@ impl Deadlines {
     }
 
     /// Notes that the steps before `next` are held back.
-    pub(crate) fn hold_back(&mut self, next: StepId) {
+    pub(crate) fn hold_back(&mut self, next: u64) {
         self.held_back.end = next;
     }
 
-    /// Notes that one of the steps before `next` has run out of time.
-    pub(crate) fn timed_out(&mut self, next: StepId) {
+    /// Notes that no reply renews the timeout of a step before `next`.
+    pub(crate) fn stop_holding_back(&mut self, next: u64) {
         self.held_back.start = next;
+    }
+
+    /// Notes that one of the steps before `next` has run out of time.
+    pub(crate) fn timed_out(&mut self, next: u64) {
+        self.stop_holding_back(next);
         if let Lateness::OnTime = self.lateness {
             self.lateness = Lateness::Late;
             if self.is_timed_whole() {

@@ -1,12 +1,11 @@
 //! The Redis protocol on top of the client.
 //!
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
-//! `action` on some keys. Its `pipeline` keeps the replies in order, and its `waves` the commands' effects.
-//! Its `lanes` keep each key's actions in order and run them on the `store`.
-//! That is a queue of each of the gateway's
+//! `action` on some keys. Its `pipeline` keeps the replies in order.
+//! Its `lanes` keep the commands' effects in order, and run them on the `store`. That is a queue of each of the gateway's
 //! `clients`, unless `forward` hands them to another gateway, where a write is a `guest`.
 //!
-//! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
+//! A `call`, such as a `transaction`, may use several keys. The commands that wait for each other share one.
 //! `blocking` repeats a pop until it finds an element, and `users` says who may do what.
 //! `order` keeps a write that was given up from taking effect after another connection's later one.
 //!
@@ -45,7 +44,6 @@ mod library;
 mod limits;
 mod listener;
 mod listing;
-mod mend;
 mod metrics;
 mod order;
 mod output;
@@ -60,6 +58,7 @@ mod security;
 mod server;
 mod session;
 mod shortage;
+mod snapshot;
 mod stall;
 mod steps;
 mod store;
@@ -69,7 +68,6 @@ mod threads;
 mod transaction;
 mod unsettled;
 mod users;
-mod waves;
 mod window;
 
 pub use args::{Args, Listen};

@@ -15,12 +15,15 @@ pub(crate) struct Resources {
     pub(crate) budget: Arc<Budget>,
     /// Those of its connection.
     pub(crate) workers: Arc<Semaphore>,
+    /// An empty one of its connection.
+    pub(crate) room: Arc<Reservation>,
 }
 
 impl Resources {
     /// For the connection that `room` belongs to.
     pub(crate) fn new(clients: Current, room: &Reservation) -> Self {
-        Self { clients, budget: room.budget().clone(), workers: room.workers().clone() }
+        let (budget, workers) = (room.budget().clone(), room.workers().clone());
+        Self { clients, budget, workers, room: room.another().into() }
     }
 
     /// The client for one step of a call. A later step must ask again, since the credential may have been

@@ -33,7 +33,7 @@ impl Stall {
     /// How long it has lasted. The task is woken to ask again within `period`.
     pub(crate) fn poll(&mut self, cx: &mut Context, now: Instant, period: Duration) -> Duration {
         self.alarm.ring_by(now + period);
-        if self.alarm.has_rung(cx) {
+        if self.alarm.has_rung(cx, now) {
             cx.waker().wake_by_ref();
         }
         now - *self.began.get_or_insert(now)

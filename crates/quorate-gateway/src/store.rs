@@ -14,9 +14,10 @@ use quorate_client::ErrorKind::{BadRecord, InvalidInput, NoRoom, WrongKind};
 use quorate_client::{
     Cause, Client, Error, ErrorKind, Pager, Provenance, Reason, Rewrite, TransactionId,
 };
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::action::{Value, convert};
+use crate::action::{Method, Value, convert};
 use crate::batch::Batch;
 use crate::budget::Reservation;
 use crate::call::Call;
@@ -30,6 +31,12 @@ const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
 pub(crate) const PARTLY_FLUSHED: &str = "only some keys may have been deleted, so send it again";
 
 pub(crate) type Found = Result<Done, Failure>;
+
+/// The results that have come, with their operations' tags.
+pub(crate) type Ended = SmallVec<[(u64, Found); 1]>;
+
+/// How many bits a tag may have.
+pub(crate) const TAG_BITS: u32 = 40;
 
 pub(crate) enum Done {
     /// The value that an operation found.
@@ -56,6 +63,19 @@ pub(crate) enum Operation {
     Call(Call, Reservation),
 }
 
+impl Operation {
+    pub(crate) fn method(&self) -> Method {
+        match self {
+            Self::Get | Self::Read(_) => Method::Get,
+            Self::Settle(_) => Method::Settle,
+            Self::Overwrite(_) => Method::Overwrite,
+            Self::Update(_) => Method::Update,
+            Self::Clock => Method::Clock,
+            Self::Call(..) => Method::Call,
+        }
+    }
+}
+
 /// The cluster, or in tests a map whose operations end when and how the test chooses.
 pub(crate) trait Store: Clone {
     type Queue: Queue;
@@ -69,7 +89,7 @@ pub(crate) trait Queue: Send + 'static {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant);
 
     /// Appends the results that have come. `waker` is woken when there are more.
-    fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>);
+    fn poll(&mut self, waker: &Waker, ended: &mut Ended);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -238,7 +258,7 @@ impl Queue for ClientQueues {
         self.calls.push(call.map(move |found| (tag, found)).boxed());
     }
 
-    fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>) {
+    fn poll(&mut self, waker: &Waker, ended: &mut Ended) {
         if self.current.has_changed().unwrap_or(false) {
             self.retired.append(&mut self.queues);
             self.queues.extend(self.current.borrow_and_update().all.iter().map(Client::queue));

@@ -120,10 +120,9 @@ impl Transaction {
         transaction.check_size().map(|()| transaction)
     }
 
-    /// An empty one that is to [absorb](Self::absorb) this and others, and give all their commands' replies in
-    /// one array.
-    pub(crate) fn for_merging(&self) -> Self {
-        Self { is_merged: true, must_resolve: self.must_resolve, ..Self::default() }
+    /// An empty one that is to [absorb](Self::absorb) others, and give all their commands' replies in one array.
+    pub(crate) fn for_merging(must_resolve: bool) -> Self {
+        Self { is_merged: true, must_resolve, ..Self::default() }
     }
 
     /// Adds the commands of `other`, if those can share its outcome and there is room. Returns whether it did.
@@ -219,9 +218,10 @@ impl Transaction {
         (!self.is_bare && !self.is_merged).then_some(self.commands.len())
     }
 
-    /// Whether an update of its one key can serve it. Only a transaction has an id to resolve.
+    /// Whether an update of its one key can serve it. Only a transaction has an id to resolve, and follows the
+    /// running ones whose writes it would end.
     pub(crate) fn may_update(&self) -> bool {
-        self.keys.len() == 1
+        matches!(self.keys[..], [Key { reach: None, .. }])
             && self.queued().is_none()
             && !self.has_exec
             && !self.must_resolve
@@ -337,11 +337,9 @@ impl Transaction {
         self.keys.get(place).and_then(|key| key.reach).max(is_replaced.then_some(Reach::GivenUp))
     }
 
-    /// Whether it may write a key, and which earlier writes that ends.
-    pub(crate) fn part(&self, key: &Bytes) -> (bool, Option<Reach>) {
-        // A script that declares no key still has a step.
-        let key = self.places.get(key).map(|&place| &self.keys[place]);
-        key.map_or((false, None), |it| (it.may_write, it.reach))
+    /// Its keys, with whether it may write each, and which earlier writes that ends.
+    pub(crate) fn parts(&self) -> impl Iterator<Item = (&Bytes, bool, Option<Reach>)> {
+        self.keys.iter().map(|it| (&it.name, it.may_write, it.reach))
     }
 
     pub(crate) fn add_reply(&mut self, reply: Reply) {

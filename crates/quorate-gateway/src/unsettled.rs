@@ -43,8 +43,8 @@ impl Unsettled {
         is_listed != state.is_inverted
     }
 
-    pub(crate) fn add(&self, lane: u64) {
-        let mut state = self.state();
+    pub(crate) fn add(&self, key: &[u8]) {
+        let (lane, mut state) = (self.hasher.hash_one(key), self.state());
         if state.is_inverted {
             state.lanes.remove(&lane);
         } else if state.lanes.len() < BLOCK * (1 + state.spare_blocks.len()) {
@@ -94,7 +94,7 @@ fn past_its_room_a_connection_doubts_every_key_but_those_that_it_has_settled() {
     static ONE: Semaphore = Semaphore::const_new(1);
     let unsettled = Unsettled { spare_blocks: &ONE, ..Unsettled::new(RandomState::default()) };
     let key = usize::to_le_bytes;
-    let add = |number| unsettled.add(unsettled.hasher.hash_one(&key(number)[..]));
+    let add = |number| unsettled.add(&key(number));
     (0..3 * BLOCK).for_each(add);
     assert!(unsettled.has(&key(0)) && unsettled.has(b"other"));
     (0..3 * BLOCK).for_each(|number| unsettled.remove(&key(number)));

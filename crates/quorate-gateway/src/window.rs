@@ -13,14 +13,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quorate_client::MAX_VALUE;
-use tokio::time::Instant;
 
 use crate::action::Method;
-use crate::resp::Reply;
-use crate::steps::Outcome;
 
 /// The least that an operation counts for, in bytes.
-const LEAST_BYTES: usize = 4 << 10;
+pub(crate) const LEAST_BYTES: usize = 4 << 10;
 /// What one connection may have in flight: 4,096 small values, or 16 of the largest.
 const CONNECTION_BYTES: usize = 16 << 20;
 /// What all connections may have in flight, beyond their first operations. It is well within a
@@ -47,12 +44,10 @@ const fn load(method: Method) -> usize {
     }
 }
 
-/// What a call costs that rides on another, and how many may do so however busy the cluster is.
-const RIDER_LOAD: usize = load(Method::Update);
-const ASSURED_RIDERS: usize = 7;
-
 /// What each command costs in a wave that only reads, and in any other.
-const WAVE_LOADS: (usize, usize) = (2 * load(Method::Get), RIDER_LOAD);
+const WAVE_LOADS: (usize, usize) = (2 * load(Method::Get), load(Method::Update));
+/// How many commands a wave may have however busy the cluster is.
+const ASSURED_MEMBERS: usize = 8;
 
 /// How large a wave may be.
 pub(crate) struct Room {
@@ -62,20 +57,23 @@ pub(crate) struct Room {
     pub(crate) to_write: usize,
     /// In the values that it is sure to return.
     pub(crate) values: usize,
+    /// In keys, by the sizes that the connection has seen.
+    pub(crate) keys: usize,
 }
 
-/// How large a wave is.
+/// How large a wave is. A lone call has no commands.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Size {
     pub(crate) commands: usize,
     pub(crate) values: usize,
+    pub(crate) keys: usize,
     pub(crate) may_write: bool,
 }
 
 impl Size {
     pub(crate) fn fits(self, room: &Room) -> bool {
         let most = if self.may_write { room.to_write } else { room.to_read };
-        self.commands <= most && self.values <= room.values
+        self.commands <= most && self.values <= room.values && self.keys <= room.keys
     }
 
     fn load(self) -> usize {
@@ -129,8 +127,8 @@ pub(crate) struct Window {
     wants_load: bool,
     /// The same, for a wave that left commands behind.
     pub(crate) is_cramped: bool,
-    /// The wave that its one call serves, and when that began.
-    wave: Option<(Size, Instant)>,
+    /// How many values its running calls are sure to read.
+    values: usize,
     /// What it has yet to add to the shared limit on load.
     growth: isize,
     /// The largest recent value. It fades by an eighth with each operation that reads a key.
@@ -154,7 +152,7 @@ impl Window {
             limits,
             wants_load,
             is_cramped: false,
-            wave: None,
+            values: 0,
             growth,
             recent,
             assumed,
@@ -166,101 +164,77 @@ impl Window {
         self.running == 0
     }
 
-    /// Whether one more operation may start, if its reply and those of the running ones have `room` bytes. A
-    /// connection's first operation is never crowded out.
+    /// Whether one more operation may start, if it reads so many `values` besides its own, and its reply and those of the
+    /// running ones have `room` bytes. A connection's first operation is never crowded out.
     pub(crate) fn admits(
         &mut self,
-        method: Method,
+        (method, values): (Method, usize),
         may_renew: bool,
         room: usize,
         is_long: bool,
     ) -> bool {
         let copies = if may_renew { RENEWAL_COPIES } else { 1 };
-        let (count, size) = (self.running + 1, self.recent.max(self.assumed));
-        let overruns = |size: usize| count > 1 && count * size.max(LEAST_BYTES) > self.limits.0;
-        self.wants_load = count > 1 && self.load + load(method) > self.limits.1;
+        let (count, size) = (self.running + self.values + values.max(1), self.size());
+        let overruns = count * size.max(copies * self.recent).max(LEAST_BYTES) > self.limits.0;
+        self.wants_load = self.running > 0 && self.load + load(method) > self.limits.1;
         count * size <= room
-            && !overruns(size.max(copies * self.recent))
+            && !(overruns && self.running > 0)
             && !self.wants_load
-            && (!is_long || count <= self.width)
+            && (!is_long || self.running < self.width)
+    }
+
+    /// How large it expects a value to be.
+    fn size(&self) -> usize {
+        self.recent.max(self.assumed)
+    }
+
+    /// How many bytes it may have in flight, and what a value counts as.
+    pub(crate) fn bytes_and_size(&mut self) -> (usize, usize) {
+        self.synchronize(false);
+        (self.limits.0, self.size().max(LEAST_BYTES))
     }
 
     pub(crate) fn saw(&mut self, size: usize) {
         self.recent = self.recent.max(size);
     }
 
-    pub(crate) fn started(&mut self, method: Method, size: usize) {
-        (self.running, self.load) = (self.running + 1, self.load + load(method));
-        self.saw(size);
+    /// Notes an operation, whose largest argument has so many `bytes`.
+    pub(crate) fn started(&mut self, (method, size): (Method, Size), bytes: usize) {
+        (self.running, self.values) = (self.running + 1, self.values + size.values);
+        self.load += load(method) + size.load();
+        self.saw(bytes);
     }
 
-    /// How many calls may ride on one that starts now.
-    pub(crate) fn room_for_riders(&self) -> usize {
-        (self.limits.1.saturating_sub(self.load) / RIDER_LOAD).max(ASSURED_RIDERS)
-    }
-
-    pub(crate) fn riders_started(&mut self, count: usize) {
-        self.wants_load |= count >= self.room_for_riders();
-        self.load += count * RIDER_LOAD;
-    }
-
-    /// They raise the limit on load slowly, and only while they are quick.
-    pub(crate) fn riders_ended(&mut self, count: usize, duration: Duration) {
-        let load = count * RIDER_LOAD;
-        self.load -= load;
-        if duration > self.timeout * 3 / 8 {
-            self.growth -= load as isize / 2;
-        } else if self.wants_load && duration <= self.timeout / 4 {
-            self.growth += load as isize / 8;
-        }
-    }
-
-    /// How large a wave may be, if nothing is in flight and its replies have `room` bytes. It aims at half of those,
-    /// since it fails whole if they don't fit.
+    /// How large a wave may be, if its replies have `room` bytes. It aims at half of those, since it fails whole if they
+    /// don't fit.
     pub(crate) fn room_for_wave(&mut self, room: usize, is_long: bool) -> Room {
-        self.synchronize();
-        let size = self.recent.max(self.assumed);
-        let values = (self.limits.0 / size.max(LEAST_BYTES)).min(room / 2 / size.max(1));
+        let (bytes, size) = self.bytes_and_size();
+        let values = (bytes / size).min(room / 2 / self.size().max(1)).saturating_sub(self.values);
         let width = if is_long { self.width } else { usize::MAX };
         // A few commands cost about as much together as apart, but thousands of connections must go one by one.
         let InFlight { load, load_limit, .. } = &*self.shared;
         let is_swamped = load.total.load(Relaxed) > 2 * load_limit.load(Relaxed);
-        let least = if is_swamped { 1 } else { 1 + ASSURED_RIDERS };
+        let (least, free) =
+            (if is_swamped { 1 } else { ASSURED_MEMBERS }, self.limits.1.saturating_sub(self.load));
         let [to_read, to_write] =
-            [WAVE_LOADS.0, WAVE_LOADS.1].map(|load| (self.limits.1 / load).clamp(least, width));
-        Room { to_read, to_write, values }
-    }
-
-    pub(crate) fn wave_started(&mut self, size: Size) {
-        self.wave = Some((size, Instant::now()));
-    }
-
-    /// Notes how a call has ended, if it served a wave.
-    pub(crate) fn wave_ended(&mut self, outcome: &Outcome) {
-        let Some((size, began)) = self.wave.take() else { return };
-        match outcome {
-            Ok(Reply::Array(replies)) => {
-                self.adapt(size.commands, size.load(), Some(began.elapsed()));
-                self.fade(size.values);
-                self.saw(replies.iter().map(Reply::size).max().unwrap_or(0));
-            }
-            Err(failure) if failure.is_transient() => self.adapt(size.commands, size.load(), None),
-            _ => {}
-        }
+            [WAVE_LOADS.0, WAVE_LOADS.1].map(|load| (free / load).clamp(least, width));
+        Room { to_read, to_write, values, keys: bytes / self.recent.max(1) }
     }
 
     /// An operation that was given up has no `duration`.
-    pub(crate) fn ended(&mut self, method: Method, duration: Option<Duration>) {
-        (self.running, self.load) = (self.running - 1, self.load - load(method));
-        self.adapt(1, load(method), duration);
-        self.fade((method != Method::Clock).into());
+    pub(crate) fn ended(&mut self, (method, size): (Method, Size), duration: Option<Duration>) {
+        let load = load(method) + size.load();
+        (self.running, self.values) = (self.running - 1, self.values - size.values);
+        self.load -= load;
+        self.adapt(1 + size.commands, load, duration);
+        self.fade(size.values + usize::from(method != Method::Clock));
     }
 
     /// While the limit on load holds work back, it doubles with each round of quick operations, and creeps up with
     /// slower ones. It halves with each round that takes over three eighths of the timeout.
     fn adapt(&mut self, operations: usize, load: usize, duration: Option<Duration>) {
-        let (load, eighth) = (load as isize, self.timeout.as_micros() / 8);
-        let took = duration.map_or(u128::MAX, |duration| duration.as_micros());
+        let (load, eighth) = (load as isize, self.timeout.as_nanos() as u64 / 8);
+        let took = duration.map_or(u64::MAX, |duration| duration.as_nanos() as u64);
         let change = isize::from(took <= 2 * eighth) - isize::from(took > 3 * eighth);
         let change = change * operations as isize;
         self.width = self.width.saturating_add_signed(change).clamp(WIDTHS.0, WIDTHS.1);
@@ -273,17 +247,21 @@ impl Window {
     }
 
     fn fade(&mut self, reads: usize) {
-        for _ in 0..reads {
+        for _ in 0..reads.min(128) {
             [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
         }
     }
 
-    /// Tells the other connections what this one has in flight, and works out its limits.
-    pub(crate) fn synchronize(&mut self) {
+    /// Tells the other connections what this one has in flight, and works out its limits. One whose command `is_lone`
+    /// has none, and leaves the shared counters alone.
+    pub(crate) fn synchronize(&mut self, is_lone: bool) {
+        if is_lone && (self.parts, self.growth, self.values) == ((0, 0), 0, 0) && self.running <= 1
+        {
+            return;
+        }
         let InFlight { bytes, load, load_limit } = &*self.shared;
-        let size = self.recent.max(self.assumed).max(LEAST_BYTES);
-        let wave = self.wave.map_or(Size::default(), |(size, _)| size);
-        let part = ((self.running.saturating_sub(1) + wave.values) * size).min(CONNECTION_BYTES);
+        let size = self.size().max(LEAST_BYTES);
+        let part = ((self.running.saturating_sub(1) + self.values) * size).min(CONNECTION_BYTES);
         let (others, sharers) = bytes.update(&mut self.parts.0, part);
         // What the others leave, or else an equal share. They then shrink as their operations end.
         let share = SHARED_BYTES.saturating_sub(others).max(SHARED_BYTES / sharers);
@@ -295,10 +273,8 @@ impl Window {
                 |limit: usize| limit.saturating_add_signed(growth).clamp(LEAST_LOAD, MOST_LOAD);
             load_limit.update(Relaxed, Relaxed, grow);
         }
-        // A connection that does not pipeline leaves the shared counters alone.
         let pipelines = self.running > 1 || self.load > self::load(Method::Call) || self.wants_load;
-        let has_waves = self.wave.is_some() || self.is_cramped;
-        let part = if pipelines || has_waves { self.load + wave.load() } else { 0 };
+        let part = if pipelines || self.is_cramped { self.load } else { 0 };
         let ((others, sharers), limit) =
             (load.update(&mut self.parts.1, part), load_limit.load(Relaxed));
         // An equal share of what is free. Only the first half goes to those who want more than that.
@@ -309,7 +285,7 @@ impl Window {
 
 impl Drop for Window {
     fn drop(&mut self) {
-        (self.running, self.load, self.wave) = (0, 0, None);
-        self.synchronize();
+        (self.running, self.load, self.values) = (0, 0, 0);
+        self.synchronize(false);
     }
 }

@@ -106,7 +106,7 @@ impl Lookout {
     async fn run(self: Arc<Self>, mut queue: impl Queue, timeout: Duration) {
         let mut ticks = interval_at(Instant::now() + PERIOD, PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut reads, mut ended) = (Slab::<Bytes>::new(), Vec::new());
+        let (mut reads, mut ended) = (Slab::<Bytes>::new(), Default::default());
         std::future::poll_fn(|cx| {
             while ticks.poll_tick(cx).is_ready() {
                 let (State { lines, due, .. }, deadline) =

@@ -58,7 +58,7 @@ impl Agent {
     }
 
     pub(super) async fn serve(&self, mut pipe: Pipe, settings: Settings) -> io::Result<()> {
-        let (mut queue, mut ended) = (settings.clients.queue(), Vec::new());
+        let (mut queue, mut ended) = (settings.clients.queue(), Default::default());
         let (questions, mut unasked) = mpsc::unbounded_channel();
         let account = Account::new(self.budget.clone());
         let host = Host {

@@ -22,7 +22,7 @@ use super::errand::Errand;
 use super::link::{Link, Mailbox, Peer};
 use super::{Ending, Homes};
 use crate::clients::Current;
-use crate::store::{ClientQueues, Done, Found, Operation, Queue, Store};
+use crate::store::{ClientQueues, Done, Ended, Found, Operation, Queue, Store};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// How long a group's gets are not forwarded after an agent has declined one.
@@ -156,7 +156,7 @@ impl Queue for OriginQueue {
         }
     }
 
-    fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>) {
+    fn poll(&mut self, waker: &Waker, ended: &mut Ended) {
         if let Some((routes, newest)) = &mut self.routes {
             if newest.has_changed().unwrap_or(false) {
                 *routes = newest.borrow_and_update().clone();

@@ -76,7 +76,7 @@ async fn origin(role: Role) -> (Origin, Lease, impl Sized) {
 
 /// Whether one of so many gets is answered. One that goes to the servers fails.
 async fn believes(origin: &Origin, gets: u32) -> bool {
-    let (mut queue, mut ended) = (origin.queue(), Vec::new());
+    let (mut queue, mut ended) = (origin.queue(), crate::store::Ended::new());
     for _ in 0..gets {
         queue.push(0, &"key".into(), Operation::Get, Instant::now() + Duration::from_secs(1));
         tokio::time::sleep(Duration::from_millis(20)).await;

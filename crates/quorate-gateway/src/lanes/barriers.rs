@@ -4,7 +4,6 @@
 //! more commands until it ends. A script is one on its first run, and always once it has strayed. If it
 //! first strays later than that, commands behind it may have begun, and it must keep off their keys.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -21,17 +20,17 @@ impl<S: Store> Lanes<S> {
         !self.barriers.is_empty()
     }
 
-    /// Takes back a call that has strayed, to start it again.
-    pub(super) fn make_barrier(&mut self, first: StepId, transaction: Box<Transaction>) {
-        self.joins.get_mut(&first).expect("it has a call").call = Some(Call::Transact(transaction));
-        self.barriers.insert(first);
-        self.resume(Some(first));
+    /// Takes back a call that has strayed, to start it again. The steps that it has carried go first.
+    pub(super) fn make_barrier(&mut self, id: StepId, transaction: Box<Transaction>) {
+        self.steps.join_mut(id).call.get_or_insert(Call::Transact(transaction));
+        self.barriers.insert(id);
+        self.put_down(id);
+        self.steps.resume(id);
     }
 
     /// Whether a step is a barrier whose turn has not come. If so, it is put aside.
     pub(super) fn waits_as_barrier(&mut self, id: StepId) -> bool {
-        let earlier = (id - self.steps.ids().start) as usize;
-        let waits = self.barriers.contains(&id) && !self.steps.have_ended(earlier);
+        let waits = self.barriers.contains(&id) && !self.steps.have_ended_before(id);
         if waits {
             self.deadlines.hold_back(self.steps.ids().end);
             self.waiting.push(id);
@@ -39,19 +38,12 @@ impl<S: Store> Lanes<S> {
         waits
     }
 
-    /// Fences a flush that has yet to start, if any key is fenced. It would delete only the keys that it finds.
-    pub(super) fn fence_flush(&mut self) {
-        for &id in self.barriers.iter().filter(|_| !self.fences.is_empty()) {
-            let is_flush = matches!(&self.joins[&id].call, Some(Call::List(it)) if it.may_write());
-            self.steps[id].is_fenced |= is_flush;
-        }
-    }
-
-    /// The keys of the steps behind a barrier, and those that are fenced.
+    /// The keys of the steps behind a barrier that may have begun, and those that are fenced.
     pub(super) fn taken(&self, barrier: StepId) -> Taken {
-        let later = (self.joins[&barrier].end..self.steps.ids().end).map(|id| self.steps[id].lane);
-        let lanes = HashSet::from_iter(later.chain(self.fences.keys().copied()));
-        let hasher = self.steps.hasher().clone();
-        Arc::new(move |key| lanes.contains(&hasher.hash_one(key)))
+        let later = (barrier + 1..self.steps.ids().end).filter(|_| self.sequence.is_none());
+        let keys =
+            HashSet::from_iter(later.flat_map(|id| self.steps[id].keys()).map(|it| it.0.clone()));
+        let fences = self.fences.clone();
+        Arc::new(move |key| keys.contains(key) || fences.hold(key, barrier))
     }
 }

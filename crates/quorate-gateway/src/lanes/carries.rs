@@ -5,10 +5,7 @@
 //! all. Both have been sent and neither has been answered, so they may take effect at one instant. If that
 //! is not applied, each starts again by itself.
 
-use tokio::time::Instant;
-
-use super::{Join, Lanes, OVERDUE};
-use crate::call::Call;
+use super::{Lanes, OVERDUE, Start};
 use crate::resp::Reply;
 use crate::steps::{Outcome, StepId};
 use crate::store::{Failure, Store};
@@ -17,78 +14,58 @@ use crate::transaction::Transaction;
 /// The steps in between keep a carried step's reply waiting, so they must be few.
 const MOST_AHEAD: StepId = 16;
 
-#[derive(Default)]
-pub(super) struct Carried {
-    /// Those of each lane are in order.
-    steps: Vec<StepId>,
-    /// Whether it has failed, so that the call must run alone.
-    has_failed: bool,
-    /// Whether the steps were given up while the call ran on.
-    is_answered: bool,
-}
-
-impl Carried {
-    pub(super) fn is_empty(&self) -> bool {
-        self.steps.is_empty()
-    }
-}
-
 impl<S: Store> Lanes<S> {
-    /// Hands a lane's first step, and those behind it, to the next call. Returns whether that took them.
-    pub(super) fn hand_to_call(&mut self, first: StepId, hurried: Instant) -> bool {
-        let Some((&call, join)) = self.joins.range(first..first + MOST_AHEAD).next() else {
-            return false;
-        };
-        let steps = self.steps.lane(first).map(|(id, _)| id).take_while(|id| *id < call);
-        let steps = Vec::from_iter(steps);
-        let next = steps.last().and_then(|last| self.steps[*last].next);
-        let Some(own) = next.filter(|own| *own < join.end) else { return false };
+    /// Hands a ready step, and the actions behind it, to the next call of its lane. Returns whether that took them.
+    pub(super) fn hand_to_call(&mut self, first: StepId, start: Start) -> bool {
+        let steps = Vec::from_iter(self.steps.lane(first).map(|it| it.0).take(MOST_AHEAD as usize));
+        let next = steps.last().and_then(|last| self.steps.on_key(*last).next);
+        let Some(call) = next.filter(|call| *call < first + MOST_AHEAD) else { return false };
+        let own = &self.steps[call];
+        let Some((transaction, join)) = own.transaction().zip(own.join()) else { return false };
         let fits = |&id: &StepId| {
-            (&self.steps[id].key, self.steps[id].received)
-                == (&self.steps[own].key, self.steps[own].received)
-                // It brings the time, if it needs that.
-                && (self.steps[id].reading.is_some() || !self.steps[id].action.needs_time())
+            transaction.can_carry(&self.steps.on_key(id).key)
+                && (self.steps[id].received == own.received || !self.steps[id].terms.may_write)
                 && self.limit(call) <= self.limit(id)
-                && self.obstacle(id, hurried).is_none()
+                && self.obstacle(id, start).is_none()
         };
-        let Some(Call::Transact(transaction)) = &join.call else { return false };
         // A barrier waits for the steps before it, and a patient call may run again after they were answered.
-        let can_carry = transaction.can_carry(&self.steps[own].key)
-            && !self.barriers.contains(&call)
-            && !(transaction.must_resolve && self.steps[call].is_patient);
-        // Only the step of a key that it writes has a ticket.
-        let is_written = self.steps[own].ticket.is_some();
-        if !can_carry || !is_written || join.carried.has_failed || !steps.iter().all(fits) {
+        let runs_alone = self.barriers.contains(&call)
+            || transaction.must_resolve && own.terms.is_patient
+            || join.carried.has_failed;
+        if runs_alone || !steps.iter().all(fits) {
             return false;
         }
         for &id in &steps {
-            self.steps[id].ticket = None;
-            self.steps[own].reach = self.steps[own].reach.max(self.steps[id].reach);
+            let step = self.steps.on_key_mut(id);
+            (step.ticket, step.next) = (None, step.next.filter(|next| *next != call));
+            let (key, reach) = (step.key.clone(), step.action.reach());
+            let parts = self.steps.join_mut(call).parts.iter_mut().filter(|it| it.key == key);
+            parts.for_each(|part| part.reach = part.reach.max(reach));
         }
-        self.joins.get_mut(&call).expect("it has a call").carried.steps.extend(steps);
-        self.resume(Some(own));
+        self.steps.join_mut(call).carried.steps.extend(steps);
+        self.steps.release(call);
         true
     }
 
     /// Puts the steps that a call carries ahead of its commands.
     pub(super) fn load(&self, call: StepId, transaction: &mut Transaction) {
-        for step in self.joins[&call].carried.steps.iter().map(|id| &self.steps[*id]) {
-            transaction.carry(&step.key, step.action.clone(), self.reach(step));
-            step.reading.iter().for_each(|reading| transaction.set_time(**reading));
+        for &id in self.steps[call].join().iter().flat_map(|it| &it.carried.steps) {
+            let step = self.steps.on_key(id);
+            transaction.carry(&step.key, step.action.clone(), self.reach(step.action.reach()));
         }
     }
 
     /// Whether a running call has steps whose replies it could keep past their timeout.
     pub(super) fn may_keep_carried(&self, call: StepId) -> bool {
-        let Join { call, carried, .. } = &self.joins[&call];
-        !carried.is_empty()
-            && !carried.is_answered
-            && matches!(call, Some(Call::Transact(it)) if it.must_resolve)
+        let step = &self.steps[call];
+        let is_loaded =
+            step.join().is_some_and(|it| !it.carried.steps.is_empty() && !it.carried.is_answered);
+        is_loaded && step.slot.must_resolve
     }
 
     /// Ends the steps that a call carries, while it goes on to learn its outcome.
     pub(super) fn give_up_carried(&mut self, call: StepId) {
-        let carried = &mut self.joins.get_mut(&call).expect("it has a call").carried;
+        let carried = &mut self.steps.join_mut(call).carried;
         carried.is_answered = true;
         let steps = carried.steps.clone();
         self.doubt_carried(steps, &Failure::unknown(OVERDUE));
@@ -96,23 +73,22 @@ impl<S: Store> Lanes<S> {
 
     fn doubt_carried(&mut self, steps: Vec<StepId>, failure: &Failure) {
         for id in steps {
-            let outcome_unknown = !self.steps[id].action.method().is_repeatable();
-            self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
+            let outcome_unknown = !self.steps.on_key(id).action.method().is_repeatable();
+            self.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
         }
     }
 
     /// Ends the steps that a call has carried, and returns its own outcome. It is `None` if nothing was
     /// applied, and all start again.
     pub(super) fn unload(&mut self, call: StepId, outcome: Outcome) -> Option<Outcome> {
-        let join = self.joins.get_mut(&call).expect("it has a call");
-        let (mut steps, is_answered) =
-            (std::mem::take(&mut join.carried.steps), join.carried.is_answered);
+        let carried = &self.steps[call].join().expect("it is a call").carried;
+        let (steps, is_answered) = (carried.steps.clone(), carried.is_answered);
         match outcome {
             outcome if steps.is_empty() => Some(outcome),
             Ok(Reply::Array(mut replies)) => {
                 let own = replies.pop().expect("its own reply is the last");
                 let ended = steps.into_iter().zip(replies).filter(|_| !is_answered);
-                ended.for_each(|(id, it)| _ = self.steps.end(id, Ok(it)));
+                ended.for_each(|(id, it)| self.end(id, Ok(it)));
                 Some(Ok(own))
             }
             outcome if is_answered => Some(outcome),
@@ -121,11 +97,29 @@ impl<S: Store> Lanes<S> {
                 Some(Err(failure))
             }
             _ => {
-                steps.dedup_by_key(|id| self.steps[*id].lane);
-                (join.missing, join.carried.has_failed) = (steps.len(), true);
-                steps.into_iter().for_each(|id| self.resume(Some(id)));
+                self.put_down(call);
                 None
             }
         }
+    }
+
+    /// Has the steps that a call has carried in vain start by themselves, and the call follow them. Returns whether it had any.
+    pub(super) fn put_down(&mut self, call: StepId) -> bool {
+        let Some(join) = self.steps[call].join().filter(|it| !it.carried.is_answered) else {
+            return false;
+        };
+        let steps = join.carried.steps.clone();
+        let carried = &mut self.steps.join_mut(call).carried;
+        carried.has_failed |= !std::mem::take(&mut carried.steps).is_empty();
+        for &id in &steps {
+            if self.steps.on_key(id).next.is_none() {
+                self.steps.on_key_mut(id).next = Some(call);
+                self.steps[call].missing += 1;
+            }
+            if self.steps[id].missing == 0 {
+                self.steps.resume(id);
+            }
+        }
+        !steps.is_empty()
     }
 }

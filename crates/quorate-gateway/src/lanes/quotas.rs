@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use super::Lanes;
 use crate::action::Method;
+use crate::batch::Batch;
 use crate::shortage::Shortage;
-use crate::steps::{Run, Step, StepId};
+use crate::steps::{OnKey, StepId};
 use crate::store::{Failure, Store};
 
 /// Whether the refusals that they have met let a `step` ride on an operation of the `first`.
-pub(super) fn may_share(method: Method, first: &Step, step: &Step) -> bool {
+pub(super) fn may_share(method: Method, first: &OnKey, step: &OnKey) -> bool {
     match (method, &first.shortage) {
         (Method::Get | Method::Clock, _) => true,
         (Method::Settle, Some(_)) => false,
@@ -25,34 +26,38 @@ impl<S: Store> Lanes<S> {
     /// The last step that fails with an operation that found no room. Without one, all start again.
     pub(super) fn last_refused(
         &mut self,
-        first: StepId,
-        run: &Run,
+        (first, last): (StepId, StepId),
+        batch: Option<&Batch>,
         failure: &Failure,
     ) -> Option<StepId> {
         // Their rounds may need more than one timeout.
         self.deadlines.hold_back(self.steps.ids().end);
-        let mut next = Some(first);
-        if !self.steps[first].writes_alone {
-            while let Some(id) = next.filter(|id| *id <= run.last) {
-                (self.steps[id].writes_alone, next) = (true, self.steps[id].next);
-            }
-            return (first == run.last).then_some(first);
+        if !self.steps.on_key(first).writes_alone {
+            self.each((first, last), |lanes, id| {
+                lanes.steps.on_key_mut(id).writes_alone = true;
+                true
+            });
+            return (first == last).then_some(first);
         }
-        let written = run.batch.as_ref().and_then(|batch| batch.sole_write());
-        let Some((place, refused)) = written else { return Some(self.last_repeat(first)) };
+        let Some((place, refused)) = batch.and_then(Batch::sole_write) else {
+            return Some(self.last_repeat(first));
+        };
         let last = (place == 0).then(|| self.last_repeat(first));
         let shortage = Arc::new(Shortage { refused, failure: failure.clone() });
-        while let Some(step) = next.map(|id| &mut self.steps[id]).filter(|it| it.writes_alone) {
-            (step.writes_alone, step.shortage, next) = (false, Some(shortage.clone()), step.next);
-        }
+        let shared = self.on_same_key(first).take_while(|(_, it)| it.writes_alone).last();
+        self.each((first, shared.map_or(first, |(id, _)| id)), |lanes, id| {
+            let step = lanes.steps.on_key_mut(id);
+            (step.writes_alone, step.shortage) = (false, Some(shortage.clone()));
+            true
+        });
         last
     }
 
     /// The last of the steps right behind `first` that were refused together with it, and do just the same.
     /// Each would find the key as it did, and need as much room.
     fn last_repeat(&self, first: StepId) -> StepId {
-        let Step { key, action, .. } = &self.steps[first];
-        let repeats = |it: &Step| it.writes_alone && it.key == *key && it.action.repeats(action);
-        self.steps.lane(first).take_while(|(_, it)| repeats(it)).last().map_or(first, |(id, _)| id)
+        let action = &self.steps.on_key(first).action;
+        let repeats = |it: &OnKey| it.writes_alone && it.action.repeats(action);
+        self.on_same_key(first).take_while(|(_, it)| repeats(it)).last().map_or(first, |(id, _)| id)
     }
 }

@@ -2,75 +2,61 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
-
-use super::Lanes;
-use crate::action::Method;
+use super::{Lanes, Start};
 use crate::order::{Blocker, Reach};
-use crate::steps::{Step, StepId};
+use crate::steps::StepId;
 use crate::store::Store;
 
 /// How often a command that waits for a closed connection's input looks again.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 impl<S: Store> Lanes<S> {
-    pub(super) fn reach(&self, step: &Step) -> Option<Reach> {
-        step.reach.map(|reach| reach.in_pipeline(self.deadlines.is_long()))
+    pub(super) fn reach(&self, reach: Option<Reach>) -> Option<Reach> {
+        reach.map(|reach| reach.in_pipeline(self.deadlines.is_long()))
     }
 
-    pub(super) fn blocker(&self, step: &Step) -> Option<Blocker> {
-        let (reach, is_transaction) = (self.reach(step)?, step.action.method() == Method::Call);
-        self.sender.blocker((&step.key, step.received, reach), is_transaction, &self.waker)
+    /// What a step should wait for, if it is to run as an update or in a transaction.
+    pub(super) fn blocker(
+        &self,
+        id: StepId,
+        is_transaction: bool,
+        start: Start,
+    ) -> Option<Blocker> {
+        let step = Some(&self.steps[id]).filter(|it| it.terms.may_write)?;
+        step.keys().find_map(|(key, reach)| {
+            let write = (&key[..], step.received, self.reach(reach)?);
+            self.sender.blocker(write, is_transaction, start.waker)
+        })
     }
 
-    /// Whether a step should stay off the operation of the step `ahead` of it.
-    pub(super) fn must_stay_behind(&self, ahead: &Step, step: &Step) -> bool {
-        let is_covered = step.received == ahead.received && step.reach <= ahead.reach;
-        !is_covered && step.method() != Method::Clock && self.blocker(step).is_some()
+    /// Whether an action should stay off the operation of the one `ahead` of it.
+    pub(super) fn must_stay_behind(&self, ahead: StepId, id: StepId, start: Start) -> bool {
+        let reach = |id| self.steps.on_key(id).action.reach();
+        let is_covered =
+            self.steps[id].received == self.steps[ahead].received && reach(id) <= reach(ahead);
+        !is_covered && self.blocker(id, false, start).is_some()
     }
 
-    /// Whether a lane's first step, or its call, waits. It does so for half of its timeout, or for as long
-    /// as a transaction is running. A peer that has closed can't send again, so its timeout begins anew
-    /// whenever the line moves.
-    pub(super) fn waits(&mut self, first: StepId, now: Instant) -> bool {
-        if self.steps[first].method() == Method::Clock {
-            return false;
-        }
-        let end = self.joins.get(&first).map_or(first + 1, |join| join.end);
-        let Some(blocker) = (first..end).find_map(|id| self.blocker(&self.steps[id])) else {
-            return false;
-        };
-        if self.hand_to_call(first, now + self.deadlines.margin()) {
+    /// Whether a ready step waits. It does so for half of its timeout, or for as long as a transaction is running. A peer
+    /// that has closed can't send again, so its timeout begins anew whenever the line moves.
+    pub(super) fn waits(&mut self, id: StepId, is_transaction: bool, start: Start) -> bool {
+        let Some(blocker) = self.blocker(id, is_transaction, start) else { return false };
+        if !is_transaction && self.hand_to_call(id, start) {
             return true;
         }
-        if self.steps[first].blocker.replace(blocker) != Some(blocker) && self.sender.has_ended() {
+        if self.sender.has_ended() && self.blockers.insert(id, blocker) != Some(blocker) {
             self.deadlines.hold_back(self.steps.ids().end);
-            self.deadlines.replied(now);
+            self.deadlines.replied(start.now);
         }
-        let latest = self.deadlines.of(first, &self.steps[first]) - self.deadlines.timeout() / 2;
-        let later = now + self.deadlines.margin();
+        let latest = self.due(id) - self.deadlines.timeout() / 2;
         self.alarm.ring_by(match blocker {
-            Blocker::Writes { is_running: true, .. } => later,
-            _ if latest <= now => return false,
-            Blocker::Writes { .. } => later.min(latest),
-            Blocker::Unread => now + LOOK_EVERY,
+            Blocker::Writes { is_running: true, .. } => start.hurried,
+            _ if latest <= start.now => return false,
+            Blocker::Writes { .. } => start.hurried.min(latest),
+            Blocker::Unread => start.now + LOOK_EVERY,
         });
-        (first..end).flat_map(|id| &self.steps[id].ticket).for_each(|ticket| ticket.hold());
-        if self.gains_by_time(first) {
-            self.steps[first].needs_time = true;
-            self.resume(Some(first));
-        } else {
-            self.waiting.push(first);
-        }
+        self.steps[id].tickets().for_each(|ticket| ticket.hold());
+        self.waiting.push(id);
         true
-    }
-
-    /// Whether reading the time meanwhile may let a transaction carry the writes from this step on.
-    fn gains_by_time(&self, first: StepId) -> bool {
-        let is_update =
-            |step: &Step| matches!(step.action.method(), Method::Overwrite | Method::Update);
-        let mut updates =
-            self.steps.lane(first).map(|(_, step)| step).take_while(|it| is_update(it));
-        self.steps[first].reading.is_none() && updates.any(|step| step.action.needs_time())
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{Interval, interval};
 use super::Lanes;
 use crate::action::{Action, Cell, KeyAction};
 use crate::effort::{BUCKET, Effort, has_spare_time};
-use crate::steps::{State, StepId};
+use crate::steps::{Serves, StepId};
 use crate::store::{Done, Found, Store};
 
 const WIDE: usize = 32 << 10;
@@ -56,11 +56,12 @@ impl<S: Store> Lanes<S> {
         if let Ok(Done::Reply(reply)) = found {
             return reply.size() > MAX_VALUE;
         }
-        let (true, Ok(Done::Value(value, _))) = (self.steps.ids().contains(&first), found) else {
+        let (Some(Serves::Key(last, None)), Ok(Done::Value(value, _))) =
+            (self.steps[first].run.as_ref().map(|run| &run.serves), found)
+        else {
             return false;
         };
-        let State::Running(run) = &self.steps[first].state else { return false };
-        let reads = self.steps.lane(first).take_while(|it| it.0 <= run.last && run.batch.is_none());
+        let reads = self.steps.lane(first).take_while(|it| it.0 <= *last);
         let reads = reads.filter(|it| matches!(it.1.action, Action::Apply(KeyAction::Invoke(_))));
         let costs = reads.map(|(_, step)| step.action.cost(&Cell::new(value.clone(), None)));
         costs.sum::<usize>() > WIDE

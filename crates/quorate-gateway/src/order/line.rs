@@ -118,6 +118,16 @@ impl Ticket {
         }
     }
 
+    /// Notes that its call was not applied, and it must start again.
+    pub(crate) fn wait_again(&mut self) {
+        let (was_waiting, was_transacting) = (self.is_waiting, self.is_transacting);
+        (self.is_waiting, self.is_transacting) = (true, false);
+        self.change(|it| {
+            it.waiting += usize::from(!was_waiting);
+            it.transacting -= usize::from(was_transacting);
+        });
+    }
+
     pub(crate) fn hold(&self) {
         self.sender
             .all

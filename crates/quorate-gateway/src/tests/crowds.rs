@@ -320,13 +320,15 @@ async fn a_shared_connection_is_served_while_transactions_take_nearly_half_of_th
     assert_eq!(failed_payments(700).await, 0);
 }
 
-/// Ordered pipelines fail more, since a write that times out takes those behind it along.
-#[apply(unordered)]
+#[apply(both_modes)]
 async fn a_shared_connection_is_served_while_transactions_take_over_half_of_the_timeout() {
-    for (duration, most) in [(700, 0), (800, 200), (1100, 350)] {
-        let failed = failed_payments(duration).await;
-        assert!(failed <= most, "{failed} failed at {duration} ms");
-    }
+    assert!(failed_payments(800).await <= 200);
+}
+
+/// An ordered pipeline can't be, since the first write that times out takes all behind it along.
+#[apply(unordered)]
+async fn a_shared_connection_is_served_while_transactions_take_three_quarters_of_the_timeout() {
+    assert!(failed_payments(1100).await <= 350);
 }
 
 /// A payment waits for its connection's running transaction, and then needs as long itself.

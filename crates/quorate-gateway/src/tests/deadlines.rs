@@ -49,7 +49,7 @@ async fn an_outage_answers_a_whole_pipeline_within_one_timeout() {
     }
 }
 
-#[apply(unordered)]
+#[apply(both_modes)]
 async fn a_slow_cluster_does_not_stretch_a_short_pipeline() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(1400));

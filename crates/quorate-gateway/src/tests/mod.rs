@@ -41,13 +41,13 @@ mod lifetimes;
 mod limits;
 mod logins;
 mod memory;
-mod mends;
 mod ordering;
 mod pacing;
 mod pauses;
 mod quotas;
 mod refusals;
 mod remedies;
+mod snapshots;
 mod stalls;
 mod transactions;
 mod turns;
@@ -86,12 +86,11 @@ use crate::heartbeat::Heartbeat;
 use crate::lanes::NO_ROOM;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::listing::Listings;
-use crate::mend;
 use crate::metrics::Metrics;
 use crate::order::{Arrivals, SUPERSEDED, Sender};
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
-use crate::store::{Done, Failure, Found, Operation, Queue, Store};
+use crate::store::{Done, Ended, Failure, Found, Operation, Queue, Store};
 use crate::transaction::Halt;
 use crate::users::Users;
 
@@ -172,12 +171,14 @@ struct State {
     /// How many keys the operations that have started may write, in all.
     keys_to_write: usize,
     most_in_flight: usize,
-    /// The most commands that one mend has read.
-    most_mended: usize,
+    /// The most keys that one call has used.
+    most_keys: usize,
     /// The length of the expired value that each operation reads first.
     expired_bytes: usize,
     /// How many keys each transaction had to settle. It has the time for two.
     unsettled: Vec<usize>,
+    /// The keys that have been settled to end a doubt.
+    settled: Vec<Bytes>,
     started: Vec<&'static str>,
 }
 
@@ -292,7 +293,7 @@ impl Queue for Calls {
         }
         let kind = match operation {
             Operation::Get | Operation::Read(_) => "get",
-            Operation::Settle(_) => "settle",
+            Operation::Settle(_) | Operation::Call(Call::Settle(_), _) => "settle",
             Operation::Overwrite(_) => "overwrite",
             Operation::Update(ref batch) if batch.must_write => "rewrite",
             Operation::Update(_) => "update",
@@ -300,9 +301,9 @@ impl Queue for Calls {
             Operation::Call(Call::Resolve(_), _) => "resolve",
             Operation::Call(..) => "call",
         };
-        if let Operation::Call(Call::Mend(mends), _) = &operation {
-            let most = &mut self.0.0.lock().unwrap().most_mended;
-            *most = mends.len().max(*most);
+        if let Operation::Call(call, _) = &operation {
+            let most = &mut self.0.0.lock().unwrap().most_keys;
+            *most = call.key_count().max(*most);
         }
         let bytes_read = self.0.0.lock().unwrap().expired_bytes;
         let answer = Answer { bytes_read, ..Answer::default() };
@@ -314,6 +315,10 @@ impl Queue for Calls {
                 self.0.0.lock().unwrap().unsettled.push(unsettled.len());
                 transaction.keys().cloned().collect()
             }
+            Operation::Call(Call::Settle(keys), _) => {
+                self.0.0.lock().unwrap().settled.extend_from_slice(keys);
+                keys.clone()
+            }
             Operation::Get | Operation::Read(_) | Operation::Clock | Operation::Call(..) => {
                 Vec::new()
             }
@@ -322,13 +327,14 @@ impl Queue for Calls {
         let (load, keys_to_write) = match &operation {
             Operation::Call(Call::Transact(it), _) => (
                 if it.is_merged { written.len() } else { 1 },
-                it.keys().filter(|key| it.part(key).0).count(),
+                it.parts().filter(|part| part.1).count(),
             ),
             _ => (1, written.len()),
         };
         self.0.0.lock().unwrap().keys_to_write += keys_to_write;
         // A real call watches its own deadline.
-        let gives_up = matches!(&operation, Operation::Call(Call::Transact(it), _) if it.is_merged && !it.must_resolve);
+        let gives_up = matches!(&operation, Operation::Call(Call::Transact(it), _) if it.is_merged && !it.must_resolve)
+            || matches!(&operation, Operation::Call(Call::Settle(_), _));
         let fits = match &operation {
             Operation::Call(call, room) => Some(call.fits(room.another())),
             _ => None,
@@ -357,12 +363,14 @@ impl Queue for Calls {
                         }
                     }
                     Operation::Clock => return Ok(Done::Reading(reading())),
-                    Operation::Call(Call::Transact(mut transaction), _) => {
+                    Operation::Call(Call::Transact(mut transaction), room) => {
                         if transaction.lacks_time() {
                             transaction.set_time(began);
                         }
                         let read = |key| values.get(key).cloned().flatten().map(convert);
-                        let mut contents: Vec<_> = transaction.keys().map(read).collect();
+                        let mut contents: Vec<Option<quorate_client::Content>> =
+                            transaction.keys().map(read).collect();
+                        room.saw(contents.iter().flatten().map(|it| it.bytes.len()));
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
                         let written = &mut vec![false; new.len()];
                         let (pages, fits) = (Default::default(), fits.expect("it is a call"));
@@ -384,17 +392,14 @@ impl Queue for Calls {
                         );
                         return Ok(Done::Reply(reply));
                     }
-                    Operation::Call(Call::Mend(mends), _) => {
-                        let read = |key| values.get(key).cloned().flatten();
-                        let results = mends.iter().map(|mend| {
-                            let kept = |value: Value| match mend.wants_values() {
-                                true => value,
-                                false => Value { bytes: Bytes::new(), ..value },
-                            };
-                            Ok(mend.keys.iter().map(|key| read(key).map(kept)).collect())
-                        });
-                        return Ok(Done::Reply(mend::reply(&mends, results).unwrap()));
+                    Operation::Call(Call::Snapshot(it), _) => {
+                        let reply = it.reply(it.keys.iter().map(|it| values.get(it).cloned()?));
+                        let fits = fits.expect("it is a call")(reply.size());
+                        return fits
+                            .then_some(Done::Reply(reply))
+                            .ok_or(Failure::not_applied(NO_ROOM));
                     }
+                    Operation::Call(Call::Settle(_), _) => return Ok(Done::Reply(Reply::OK)),
                     Operation::Call(Call::Resolve(_), _) => {
                         return Ok(Done::Reply(Reply::Integer(0)));
                     }
@@ -412,7 +417,7 @@ impl Queue for Calls {
         self.1.push(call.map(move |found| (tag, found)).boxed());
     }
 
-    fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>) {
+    fn poll(&mut self, waker: &Waker, ended: &mut Ended) {
         while let Poll::Ready(Some(one)) = self.1.poll_next_unpin(&mut Context::from_waker(waker)) {
             ended.push(one);
         }

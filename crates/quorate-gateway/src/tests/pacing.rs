@@ -66,6 +66,20 @@ async fn a_long_pipelines_write_that_the_client_sheds_starts_again() {
     }
 }
 
+/// The writes behind one that was refused at once must not run.
+#[tokio::test(start_paused = true)]
+async fn a_long_ordered_pipelines_wave_that_the_client_sheds_starts_again() {
+    for (keys, wait, sheds, refused) in [(10_000, 1000, 1, 0), (10_000, 200, 6, 0), (20, 0, 8, 20)]
+    {
+        let gateway = Gateway::new();
+        gateway.script(vec![Fate::Shed(wait); sheds]);
+        let mut peer = gateway.connect();
+        peer.send(each("INCR", keys)).await;
+        let applied = peer.first_lines(keys).await.iter().filter(|reply| *reply == ":1").count();
+        assert_eq!(keys - applied, refused, "{keys} keys, shed after {wait} ms");
+    }
+}
+
 /// The oldest write takes nearly the whole timeout. Those beside it end sooner or as late.
 #[apply(both_modes)]
 async fn a_slow_write_that_succeeds_fails_none_that_wait_behind_it() {

@@ -81,7 +81,7 @@ async fn a_write_of_unknown_outcome_is_ended_before_the_next_command() {
     for (write, fate, started) in [
         ("SET a 1", Fate::Stalled, &["settle", "get"][..]),
         ("MSET a 1 b 1", Fate::Undecided, &["resolve", "get"]),
-        ("MSET a 1 b 1", Fate::Stalled, &["settle", "settle", "get"]),
+        ("MSET a 1 b 1", Fate::Stalled, &["settle", "get"]),
         ("SET a 1|SET b 1", Fate::Undecided, &["resolve", "get"]),
     ] {
         let gateway = Gateway::new();
@@ -92,6 +92,10 @@ async fn a_write_of_unknown_outcome_is_ended_before_the_next_command() {
         gateway.started();
         assert_eq!(peer.codes("GET other").await, "$-1");
         assert_eq!(gateway.started(), started, "{write}");
+        assert!(
+            write != "MSET a 1 b 1"
+                || gateway.state().settled.len() == 2 * usize::from(started[0] == "settle")
+        );
         assert_eq!(peer.codes("INCR a").await, ":1");
         assert_eq!(gateway.started(), ["update"]);
     }
@@ -265,6 +269,14 @@ async fn writes_are_refused_until_the_input_is_empty_and_reads_go_on() {
     assert_eq!(peer.replies().await, "-NOTAPPLIED busy|$-1|");
     assert_eq!(peer.codes(" 1").await, "-NOTAPPLIED");
     assert_eq!(peer.codes("SET c 1").await, "+OK");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_refused_write_joins_a_wave_of_reads() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::Shed(10)]);
+    let codes = gateway.connect().codes("SETTLE a|GET b|SET c 1|SET d 1|GET c").await;
+    assert_eq!(codes, "-NOTAPPLIED|$-1|-NOTAPPLIED|-NOTAPPLIED|$-1");
 }
 
 #[tokio::test(start_paused = true)]

@@ -44,9 +44,10 @@ impl Prelude {
 }
 
 impl Transaction {
-    /// Whether it may carry a command on this key. A carried write would have to fail a `WATCH` of it.
+    /// Whether it may carry a command on this key. It must write that, and a carried write would have to fail a `WATCH` of it.
     pub(crate) fn can_carry(&self, key: &Bytes) -> bool {
-        self.places.get(key).is_some_and(|&place| self.keys[place].watched.is_none())
+        let key = self.places.get(key).map(|&place| &self.keys[place]);
+        key.is_some_and(|it| it.may_write && it.watched.is_none())
     }
 
     /// Runs an action ahead of its commands, on a key that it may write. If it is applied, its reply is

@@ -102,7 +102,7 @@ fn samples() -> String {
     let requests = [
         ("get", Request::Get(1, "k".into())),
         ("settle", write(1, update(Action::Settle, Some(Reach::GivenUp)))),
-        ("join", write(1, update(Action::Join, Some(Reach::Overdue)))),
+        ("overdue", write(1, update(Action::Settle, Some(Reach::Overdue)))),
         ("transaction", write(1, transaction())),
         ("resolve", Request::Run(1, 2, Job::Resolve(attempt))),
         ("check", Request::Run(1, 2, Job::Check(vec!["k".into()]))),

@@ -1,0 +1,122 @@
+//! What an ordered connection's next command must wait for, and which of its writes must not run.
+//!
+//! | After | What happens |
+//! |---|---|
+//! | A write of unknown outcome | It is resolved or settled before the next command starts |
+//! | A write that failed through no fault of its own | Later writes are refused, until the peer has been told and its input is empty |
+//! | A wave | The next waits a moment for the callers that it has answered |
+
+use std::ops::Range;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_client::TransactionId;
+use tokio::time::Instant;
+
+use crate::alarm::Alarm;
+use crate::call::Call;
+use crate::steps::StepId;
+
+/// Without this wait, the callers of a shared connection would form two groups that wait for each other.
+const LULL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(super) struct Sequence {
+    /// The writes among these steps are refused.
+    halted: Range<StepId>,
+    /// The peer knows why once the steps before this one have been answered.
+    told: StepId,
+    doubt: Option<Box<Doubt>>,
+    /// The size of the last wave if it left nothing waiting, and otherwise 0.
+    callers: usize,
+    /// The next wave waits for so many more commands, until a lull after this time.
+    awaited: Option<(usize, Instant)>,
+    alarm: Alarm,
+}
+
+/// An earlier write that may yet take effect.
+enum Doubt {
+    /// Until this transaction is resolved.
+    Attempt(TransactionId),
+    /// Until these keys are settled.
+    Keys(Vec<Bytes>),
+    /// Nothing can end it, so the connection must.
+    Lasting,
+}
+
+impl Sequence {
+    /// Refuses the writes `from` a step on, until the peer has been `told` of those before another. The steps before the
+    /// `first` have been answered.
+    pub(super) fn halt(&mut self, from: StepId, told: StepId, first: StepId) {
+        let from = if self.halted.end <= first { from } else { from.min(self.halted.start) };
+        (self.halted, self.told) = (from..StepId::MAX, self.told.max(told));
+    }
+
+    pub(super) fn refuses(&self, write: StepId) -> bool {
+        self.halted.contains(&write)
+    }
+
+    /// Notes that the peer has been sent the replies to all but these steps, and that all of its input has been read.
+    pub(super) fn caught_up(&mut self, unanswered: Range<StepId>) {
+        if self.told <= unanswered.start {
+            self.halted.end = self.halted.end.min(unanswered.end);
+        }
+    }
+
+    /// Notes a write of unknown outcome.
+    pub(super) fn doubt(&mut self, attempt: Option<TransactionId>, mut keys: Vec<Bytes>) {
+        if let Some(Doubt::Keys(earlier)) = self.doubt.as_deref_mut().filter(|_| attempt.is_none())
+        {
+            return earlier.append(&mut keys);
+        }
+        self.doubt = Some(attempt.map_or(Doubt::Keys(keys), Doubt::Attempt).into());
+    }
+
+    /// The call that must succeed before any command starts.
+    pub(super) fn remedy(&mut self) -> Option<Call> {
+        match self.doubt.as_deref_mut()? {
+            Doubt::Attempt(id) => Some(Call::Resolve(*id)),
+            Doubt::Keys(keys) => {
+                keys.sort_unstable();
+                keys.dedup();
+                Some(Call::Settle(keys.clone()))
+            }
+            Doubt::Lasting => None,
+        }
+    }
+
+    pub(super) fn end_doubt(&mut self) {
+        self.doubt = None;
+    }
+
+    pub(super) fn give_up(&mut self) {
+        self.doubt = Some(Doubt::Lasting.into());
+    }
+
+    pub(super) fn is_stuck(&self) -> bool {
+        matches!(self.doubt.as_deref(), Some(Doubt::Lasting))
+    }
+
+    pub(super) fn note_arrival(&mut self) {
+        self.awaited = self.awaited.map(|(count, since)| (count - 1, since)).filter(|it| it.0 > 0);
+    }
+
+    /// Notes that an operation serves so many of the commands that are `waiting`.
+    pub(super) fn note_start(&mut self, served: usize, waiting: usize) {
+        (self.callers, self.alarm) = (if served == waiting { served } else { 0 }, Alarm::default());
+    }
+
+    pub(super) fn note_end(&mut self, now: Instant) {
+        self.awaited = Some((std::mem::take(&mut self.callers), now)).filter(|it| it.0 > 0);
+    }
+
+    /// Whether the next wave should wait. If so, `waker` is woken when it should no longer.
+    pub(super) fn is_in_lull(&mut self, waker: &Waker, now: Instant) -> bool {
+        let Some((_, since)) = self.awaited.filter(|(_, since)| now < *since + LULL) else {
+            return false;
+        };
+        self.alarm.ring_by(since + LULL);
+        !self.alarm.has_rung(&mut Context::from_waker(waker), now)
+    }
+}
