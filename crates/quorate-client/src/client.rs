@@ -442,9 +442,13 @@ impl Client {
         bytes: usize,
         finish: Finish<T>,
     ) -> Pending<T> {
+        self.submit_until(id, (call, bytes), self.deadlines(), finish)
+    }
+
+    /// Those of a call that begins now.
+    pub(crate) fn deadlines(&self) -> RangeInclusive<Micros> {
         let now = Now::read().steady;
-        let deadlines = now + self.timeout_micros()..=now + micros(self.longest);
-        self.submit_until(id, (call, bytes), deadlines, finish)
+        now + self.timeout_micros()..=now + micros(self.longest)
     }
 
     pub(crate) fn submit_until<T>(

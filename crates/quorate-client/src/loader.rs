@@ -82,6 +82,12 @@ impl Loader {
         }
     }
 
+    /// Keeps more writes in flight, which makes it faster and each write cheaper. The servers' other clients may
+    /// wait 50 ms longer.
+    pub fn hurried(self) -> Self {
+        Self { window: self.window.hurried(), ..self }
+    }
+
     /// Starts a put, once there is room. Writes of one key take effect in order.
     ///
     /// An error is that of an earlier write, and this one has then not been started.
@@ -184,7 +190,7 @@ impl Loader {
             self.finish_oldest()?;
         }
         let (bytes, began) = (name.len() + value_bytes, Now::read().steady);
-        let call = call(self.lanes.next(|| self.client.id(&name)), &name);
+        let call = call(self.lanes.next((1, self.running.len()), || self.client.id(&name)), &name);
         self.bytes += bytes;
         self.names.insert(name.clone());
         self.running.push_back(Write { name, bytes, began, call });

@@ -2,23 +2,23 @@
 
 use std::path::PathBuf;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use futures_channel::mpsc::Receiver;
+use futures_util::future::{self, Join, Ready, join};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use quorate_commands::List;
-use quorate_engine::composite::{self, Answer, Call, Listed, Purpose, Runtime};
+use quorate_engine::composite::{self, Answer, Call, Listed, Purpose};
 pub use quorate_engine::composite::{Entry, ScanPosition};
 use quorate_engine::listing::Pass;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 
-use crate::client::Direct;
 use crate::error::{Error, Reason};
-use crate::lanes::Lanes;
+use crate::lanes::{Calls, Lanes};
 use crate::lister::Lister;
-use crate::pending::Pending;
 use crate::{Client, Running};
 
 /// Just under what a table of a million places holds.
@@ -53,7 +53,10 @@ pub struct Scan(composite::Scan<Worker>);
 /// What a scan uses for one group at a time.
 struct Worker {
     client: Client,
-    lanes: Lanes,
+    calls: Calls,
+    has_lanes: bool,
+    /// The reads that wait for pages.
+    long_lists: FuturesUnordered<Join<Ready<u64>, Running<Answer>>>,
     /// How many such the scan has. They share its memory and the machine's cores.
     count: usize,
     max_ids: usize,
@@ -70,54 +73,71 @@ enum Lists {
     Records,
 }
 
+type Ended = (u64, Result<Answer, Error>);
+
 impl Worker {
-    fn show(&self, call: Pending<Answer>) -> Running<Answer> {
-        let (client, lists) = (self.client.clone(), self.lists);
-        Running::new(async move {
-            let answer = call.await?;
-            let Some((_, name)) = &answer.name else { return Ok(answer) };
-            Ok(match lists {
-                Lists::Records => answer,
-                _ if client.lists().record(name).is_some() => Answer { content: None, ..answer },
-                Lists::Whole if answer.content.as_ref().and_then(List::slot_of).is_some() => {
-                    let (head, whole) = Box::pin(client.complete(&name.clone(), answer)).await?;
+    /// Gives what the scan is to show of a read, unless it must first fetch a long list.
+    fn show(&mut self, (number, read): Ended) -> Option<Ended> {
+        let Ok(answer) = read else { return Some((number, read)) };
+        let shown = match (&answer.name, self.lists) {
+            (None, _) | (_, Lists::Records) => answer,
+            (Some((_, name)), _) if self.client.lists().record(name).is_some() => {
+                Answer { content: None, ..answer }
+            }
+            (Some((_, name)), Lists::Whole)
+                if answer.content.as_ref().and_then(List::slot_of).is_some() =>
+            {
+                let (client, name) = (self.client.clone(), name.clone());
+                let whole = Running::new(async move {
+                    let (head, whole) = client.complete(&name, answer).await?;
                     let bytes_read = whole.as_ref().map_or(head.bytes_read, |it| it.bytes.len());
-                    Answer { content: whole.or(head.content), bytes_read, ..head }
-                }
-                Lists::Whole | Lists::Heads => answer,
-            })
-        })
-    }
-}
-
-impl Runtime for Worker {
-    type Call = Running<Answer>;
-
-    fn start(&mut self, id: Id, call: Call) -> Self::Call {
-        let call = Direct(self.lanes.next(|| id)).start(id, call);
-        self.show(call)
-    }
-
-    fn start_until(&mut self, id: Id, call: Call, deadline: Micros) -> Self::Call {
-        let call = Direct(self.lanes.next(|| id)).start_until(id, call, deadline);
-        self.show(call)
-    }
-
-    fn now(&self) -> Micros {
-        Now::read().steady
-    }
-
-    fn id(&self, name: &[u8]) -> Id {
-        self.client.id(name)
+                    Ok(Answer { content: whole.or(head.content), bytes_read, ..head })
+                });
+                self.long_lists.push(join(future::ready(number), whole));
+                return None;
+            }
+            (_, Lists::Whole | Lists::Heads) => answer,
+        };
+        Some((number, Ok(shown)))
     }
 }
 
 impl composite::Lists for Worker {
     type Listing = Receiver<Listed>;
 
+    fn begin(&mut self, number: u64, id: Id, call: Call) {
+        self.calls.note(number, id, call);
+    }
+
+    fn poll_ended(&mut self, context: &mut Context<'_>) -> Poll<Ended> {
+        loop {
+            if !self.long_lists.is_empty()
+                && let Poll::Ready(Some(ended)) = self.long_lists.poll_next_unpin(context)
+            {
+                self.calls.now = Now::read().steady;
+                return Poll::Ready(ended);
+            }
+            let ended = ready!(self.calls.poll(context.waker()));
+            if let Some(shown) = self.show(ended) {
+                return Poll::Ready(shown);
+            }
+        }
+    }
+
+    fn now(&self) -> Micros {
+        self.calls.now
+    }
+
+    fn id(&self, name: &[u8]) -> Id {
+        self.client.id(name)
+    }
+
     fn list(&mut self, first: usize, wanted: &SlotSet) -> Result<Self::Listing, Reason> {
         // This ends the sessions with the last group.
-        self.lanes = Lanes::to_one_group(&self.client, self.count);
+        self.calls = Calls::new(match self.has_lanes {
+            true => Lanes::to_one_group(&self.client, self.count),
+            false => Lanes::none(&self.client),
+        });
         let access = self.client.access();
         let pass = Pass {
             credential: access.credential.clone(),
@@ -136,7 +156,9 @@ impl Scan {
     pub(crate) fn new(client: &Client, position: &ScanPosition, purpose: Purpose) -> Self {
         let worker = |count| Worker {
             client: client.clone(),
-            lanes: Lanes::to_one_group(client, count),
+            calls: Calls::new(Lanes::none(client)),
+            has_lanes: true,
+            long_lists: FuturesUnordered::new(),
             count,
             max_ids: DEFAULT_MAX_IDS,
             temp_dir: std::env::temp_dir(),
@@ -170,6 +192,25 @@ impl Scan {
     pub fn with_hidden_keys(mut self) -> Self {
         self.0.runtimes().for_each(|worker| worker.lists = Lists::Records);
         self
+    }
+
+    /// Opens no more clients, for a caller that runs many scans and gives each a client of its own.
+    #[doc(hidden)]
+    pub fn on_one_client(mut self) -> Self {
+        self.0.runtimes().for_each(|worker| worker.has_lanes = false);
+        self
+    }
+
+    /// Keeps more reads in flight, as [`Loader::hurried`](crate::Loader::hurried) does.
+    pub fn hurried(mut self) -> Self {
+        self.0.hurry();
+        self
+    }
+
+    /// The id of the last entry that it gave.
+    #[doc(hidden)]
+    pub fn last_id(&self) -> Option<Id> {
+        self.0.last_id()
     }
 
     /// Leaves out [unreadable records](Reason::is_unreadable_record), such as a thief may have

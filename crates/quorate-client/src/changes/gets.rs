@@ -12,7 +12,6 @@ use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::Micros;
 
 use super::{Event, Spooled};
-use crate::client::Direct;
 use crate::spooled::{Head, MOST_IN_MEMORY, Whole};
 use crate::{Client, Entry, Error};
 
@@ -219,7 +218,7 @@ impl<'a> Gets<'a> {
             }
             _ => return Ok(Some((reading, None))),
         };
-        match Entry::of(&Direct(self.client), id, answer)?.map(Whole::of).transpose() {
+        match Entry::of(|name| self.client.id(name), id, answer)?.map(Whole::of).transpose() {
             Ok(whole) => Ok(Some((reading, Some(change(name, whole))))),
             Err(head) => {
                 let length = head.content.bytes.len();

@@ -20,12 +20,14 @@ use super::views::{Copy, Row};
 use super::{Patience, Settings, failed, share_before};
 use crate::Client;
 use crate::error::{Error, Reason};
-use crate::lanes::{Lanes, RUN};
+use crate::lanes::Lanes;
 use crate::spool::Spool;
 
 /// How long its reads may wait in queues, at first and at most.
 const DELAY: Micros = 3 * MILLISECOND;
 const LONGEST_DELAY: Micros = 192 * MILLISECOND;
+/// How many ids a batch has at most.
+const RUN: usize = 64;
 /// How many batches may end before an earlier one.
 const AHEAD: usize = 2048;
 /// A get that fails for a cause that can pass is tried at least this often.
@@ -182,8 +184,8 @@ impl Gets {
     ) -> impl Future<Output = (Batch, Micros, Result<Vec<Result<Success, Error>>, Error>)> + use<>
     {
         let ids = Vec::from_iter(batch.left.iter().map(|&place| batch.rows[place].0));
-        ids[1..].iter().for_each(|&id| _ = self.lanes.next(|| id));
-        let (lane, now) = (self.lanes.next(|| ids[0]), Now::read().steady);
+        let counts = (ids.len(), self.at_once());
+        let (lane, now) = (self.lanes.next(counts, || ids[0]), Now::read().steady);
         batch.tries += 1;
         let reads = lane.spawner().read_records(now + lane.timeout_micros(), ids);
         reads.map(move |reads| (batch, now, reads))

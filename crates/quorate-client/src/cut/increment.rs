@@ -24,7 +24,6 @@ use super::rounds::Rounds;
 use super::views::Copy;
 use super::{Rows, Settings, Unavailable};
 use crate::Client;
-use crate::client::Direct;
 use crate::error::Error;
 
 /// The most writes that a mark remembers.
@@ -168,7 +167,7 @@ impl Increment {
         let Rows { client, gets, .. } = &self.rows;
         let answer = gets.decisions.resolve(id, copied).map_err(Error::NotApplied)?;
         let is_users = matches!(answer.name, Some((Space::User, _)));
-        match Entry::of(&Direct(client), id, answer)? {
+        match Entry::of(|name| client.id(name), id, answer)? {
             Some(entry) => Record::of(client, entry),
             None => Ok(is_users.then_some(Record::Absent)),
         }

@@ -39,7 +39,6 @@ pub use self::record::Record;
 use self::rounds::Rounds;
 use self::views::{Copy, Row};
 use crate::Client;
-use crate::client::Direct;
 use crate::error::Error;
 use crate::roll::Merge;
 use crate::spooled::Whole;
@@ -185,7 +184,7 @@ impl Cut {
             let Some(stored) = self.rows.read(copy)? else { continue };
             let Rows { client, gets, clock_error, .. } = &self.rows;
             let resolved = gets.decisions.resolve(id, stored).map_err(Error::NotApplied)?;
-            let Some(entry) = Entry::of(&Direct(client), id, resolved)? else { continue };
+            let Some(entry) = Entry::of(|name| client.id(name), id, resolved)? else { continue };
             match (entry.deadline, clock_error) {
                 (Some(_), Some(error)) => return Err(error.clone()),
                 (Some(deadline), None) if gets.decisions.has_passed(deadline) => {}

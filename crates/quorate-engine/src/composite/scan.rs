@@ -1,13 +1,11 @@
 //! Streams every key of a namespace: lists each group's ids, and reads them in order.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::task::{Context, Poll, ready};
 
-use futures_util::future::{self, Join, Ready, join};
-use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 
-use super::{Answer, Call, MAX_BYTES, Runtime, ScanPosition, Window};
+use super::{Answer, Call, MAX_BYTES, ScanPosition, Window};
 use crate::envelope::{Content, Kind, Space};
 use crate::error::{Error, Reason};
 use crate::transactions::reencrypt::reencrypt;
@@ -45,13 +43,26 @@ pub enum Listed {
     Failed(Reason),
 }
 
-/// A runtime that can run a [`Listing`](crate::listing::Listing), and sort the ids that it gathers.
-pub trait Lists: Runtime {
+/// What a scan runs on. It can run a [`Listing`](crate::listing::Listing), sort the ids that it gathers, and call
+/// on many keys with no future for each.
+pub trait Lists {
     /// A listing that is under way. Dropping it ends it.
     type Listing: Stream<Item = Listed> + Unpin;
 
     /// Lists the slot `first`, and the later ones of `wanted` that are in the same group.
     fn list(&mut self, first: usize, wanted: &SlotSet) -> Result<Self::Listing, Reason>;
+
+    /// Notes a call. It has started once [`poll_ended`](Self::poll_ended) is pending.
+    fn begin(&mut self, number: u64, id: Id, call: Call);
+
+    /// The number and the result of a call that has ended.
+    fn poll_ended(&mut self, context: &mut Context<'_>) -> Poll<(u64, Result<Answer, Error>)>;
+
+    /// The steady clock, as of no earlier than the last result.
+    fn now(&self) -> Micros;
+
+    /// The id of the key `name`.
+    fn id(&self, name: &[u8]) -> Id;
 }
 
 /// What a scan does with each id.
@@ -87,11 +98,17 @@ struct Limits {
     bytes: usize,
     /// Decays, and bounds the window. Ids are hashes, so large values don't come in runs.
     largest: usize,
+    /// How many reads have begun. Each has its number, so that those which have been given up can be told.
+    begun: u64,
+    is_hurried: bool,
 }
 
 type Read = Result<Option<Entry>, Error>;
-/// A read, with its number and its start.
-type Running<Call> = Join<Ready<(u64, Micros)>, Call>;
+
+enum Reading {
+    Since(Micros),
+    Finished(Read),
+}
 
 /// The part of a scan that lies in one group.
 struct Group<R: Lists> {
@@ -100,14 +117,13 @@ struct Group<R: Lists> {
     slots: SlotSet,
     /// The ids that have been listed, after `last`.
     ids: VecDeque<Id>,
-    /// The last id that is done with, and how many are.
+    /// The last id that is done with.
     last: Option<Id>,
-    done: u64,
     window: Window,
-    /// The reads of the next ids.
-    running: FuturesUnordered<Running<R::Call>>,
-    finished: BTreeMap<u64, Read>,
-    /// Their weight.
+    /// The reads of the next ids, which are the last to have begun.
+    reads: VecDeque<Reading>,
+    /// How many of them have finished, and the weight of those.
+    finished: usize,
     held: usize,
 }
 
@@ -137,7 +153,14 @@ impl<R: Lists> Scan<R> {
             runtime: runtime(count),
             position: position.part(|slot| part_of(slot) == index),
             group: None,
-            limits: Limits { purpose, reads, bytes, largest: MAX_VALUE },
+            limits: Limits {
+                purpose,
+                reads,
+                bytes,
+                largest: MAX_VALUE,
+                begun: 0,
+                is_hurried: false,
+            },
         };
         Self { parts: (0..count).map(part).collect(), turn: 0, skipped: None }
     }
@@ -152,6 +175,11 @@ impl<R: Lists> Scan<R> {
         self.skipped.get_or_insert(0);
     }
 
+    /// Gives it a [hurried](Window::hurried) window.
+    pub fn hurry(&mut self) {
+        self.parts.iter_mut().for_each(|part| part.limits.is_hurried = true);
+    }
+
     /// How many records it has left out.
     pub fn skipped(&self) -> u64 {
         self.skipped.unwrap_or(0)
@@ -160,6 +188,11 @@ impl<R: Lists> Scan<R> {
     /// The position just after the last entry that it gave.
     pub fn position(&self) -> ScanPosition {
         self.parts.iter().map(Part::position).reduce(ScanPosition::join).expect("it has a part")
+    }
+
+    /// The id of the last entry that it gave.
+    pub fn last_id(&self) -> Option<Id> {
+        self.parts[self.turn].group.as_ref()?.last
     }
 
     /// Like [`Stream::poll_next`].
@@ -200,10 +233,9 @@ impl<R: Lists> Part<R> {
             slots: SlotSet::from_fn(|_| false),
             ids: VecDeque::new(),
             last: None,
-            done: 0,
-            window,
-            running: FuturesUnordered::new(),
-            finished: BTreeMap::new(),
+            window: if self.limits.is_hurried { window.hurried() } else { window },
+            reads: VecDeque::new(),
+            finished: 0,
             held: 0,
         }))
     }
@@ -228,14 +260,13 @@ impl<R: Lists> Part<R> {
                         (entry, *skipped) = (Ok(None), *skipped + 1);
                     }
                     let entry = entry.inspect_err(|_| {
-                        group.running.clear();
-                        group.finished.clear();
-                        group.held = 0;
+                        group.reads.clear();
+                        (group.finished, group.held) = (0, 0);
                         if limits.purpose != Purpose::Read {
                             group.window.write_failed();
                         }
                     })?;
-                    (group.last, group.done) = (group.ids.pop_front(), group.done + 1);
+                    group.last = group.ids.pop_front();
                     if entry.is_some() {
                         return Poll::Ready(Ok(entry));
                     }
@@ -256,9 +287,13 @@ impl<R: Lists> Part<R> {
 impl Entry {
     /// The entry of a key that was read by its id. It has none if it was deleted or is hidden, or a liar made
     /// the id up.
-    pub fn of(runtime: &impl Runtime, id: Id, answer: Answer) -> Result<Option<Self>, Error> {
+    pub fn of(
+        id_of: impl FnOnce(&[u8]) -> Id,
+        id: Id,
+        answer: Answer,
+    ) -> Result<Option<Self>, Error> {
         let Some((Space::User, name)) = answer.name else { return Ok(None) };
-        if runtime.id(&name) != id {
+        if id_of(&name) != id {
             return Err(Error::NotApplied(Reason::Malformed));
         }
         let Some(Content { kind, deadline, bytes }) = answer.content else { return Ok(None) };
@@ -302,16 +337,18 @@ impl<R: Lists> Group<R> {
         limits: &mut Limits,
         context: &mut Context<'_>,
     ) -> Poll<Step> {
-        let Limits { purpose, reads, bytes, largest } = limits;
+        let Limits { purpose, reads, bytes, largest, begun, .. } = limits;
         loop {
-            if let Some(read) = self.finished.remove(&self.done) {
-                self.held -= weight(&read);
+            if let Some(Reading::Finished(read)) =
+                self.reads.pop_front_if(|it| matches!(it, Reading::Finished(_)))
+            {
+                (self.finished, self.held) = (self.finished - 1, self.held - weight(&read));
                 return Poll::Ready(Step::Read(read));
             }
             let window = self.window.bytes().min(*bytes) / (*largest).max(1);
             let window = window.clamp(1, self.window.size().min(*reads));
             // It runs ahead of a slow read, or of a key that waits its turn among other updates.
-            let ahead = if self.held < *bytes { self.finished.len() + window } else { 0 };
+            let ahead = if self.held < *bytes { self.finished + window } else { 0 };
             if let Err(reason) = self.take_ids(ahead, position, context) {
                 return Poll::Ready(Step::Unlisted(reason));
             }
@@ -319,26 +356,29 @@ impl<R: Lists> Group<R> {
                 return if self.listing.is_some() { Poll::Pending } else { Poll::Ready(Step::End) };
             }
             let now = runtime.now();
-            for index in self.running.len() + self.finished.len()..ahead.min(self.ids.len()) {
+            for index in self.reads.len()..ahead.min(self.ids.len()) {
                 let operation = match purpose {
                     Purpose::Read => Call::Get,
                     Purpose::Reencrypt(era) => reencrypt(*era).into(),
                 };
-                let call = runtime.start(self.ids[index], operation);
-                self.running.push(join(future::ready((self.done + index as u64, now)), call));
+                runtime.begin(*begun, self.ids[index], operation);
+                self.reads.push_back(Reading::Since(now));
+                *begun += 1;
             }
-            let next = ready!(self.running.poll_next_unpin(context));
-            let ((number, began), read) = next.expect("the next id's read is running");
+            let (number, read) = ready!(runtime.poll_ended(context));
+            let Some(index) = self.reads.len().checked_sub((*begun - number) as usize) else {
+                continue;
+            };
+            let Reading::Since(began) = self.reads[index] else { unreachable!("a read ends once") };
             let size = read.as_ref().ok().map(|answer| answer.bytes_read);
             size.into_iter().for_each(|size| self.window.ended(began, runtime.now(), size));
             *largest = size.unwrap_or(0).max(*largest - *largest / 16);
-            let id = self.ids[(number - self.done) as usize];
             let read = read.and_then(|answer| match purpose {
-                Purpose::Read => Entry::of(runtime, id, answer),
+                Purpose::Read => Entry::of(|name| runtime.id(name), self.ids[index], answer),
                 Purpose::Reencrypt(_) => Ok(answer.plaintext.map(|_| Entry::default())),
             });
-            self.held += weight(&read);
-            self.finished.insert(number, read);
+            (self.finished, self.held) = (self.finished + 1, self.held + weight(&read));
+            self.reads[index] = Reading::Finished(read);
         }
     }
 }

@@ -12,6 +12,8 @@ const MIN_OPERATIONS: usize = 256;
 const MAX_OPERATIONS: usize = 1 << 15;
 /// How long writes may wait in queues. With less, their batches are too small to share the cost of a signature.
 const WRITE_DELAY: Micros = 10 * MILLISECOND;
+/// The same, for a job that matters more than other clients' latency.
+const HURRIED_DELAY: Micros = 60 * MILLISECOND;
 /// The most bytes in flight, and the fewest that it allows.
 pub const MAX_BYTES: usize = 16 << 20;
 const MIN_BYTES: usize = 128 << 10;
@@ -48,6 +50,12 @@ impl Window {
     /// For puts, each of which goes to every member of its group.
     pub fn of_puts(now: Micros) -> Self {
         Self { bytes: MIN_BYTES, ..Self::of_updates(now) }
+    }
+
+    /// The same, with longer queues.
+    #[must_use]
+    pub fn hurried(self) -> Self {
+        Self { delay: HURRIED_DELAY, ..self }
     }
 
     /// How many operations may be in flight.

@@ -10,18 +10,19 @@ use super::*;
 #[derive(Default)]
 struct Expired {
     started: u64,
+    ended: u64,
 }
 
-impl Runtime for Expired {
-    type Call = Ready<Result<Answer, Error>>;
+impl Lists for Expired {
+    type Listing = Iter<std::array::IntoIter<Listed, 2>>;
 
-    fn start(&mut self, _: Id, _: Call) -> Self::Call {
+    fn begin(&mut self, _: u64, _: Id, _: Call) {
         self.started += 1;
-        future::ready(Ok(Answer { bytes_read: MAX_VALUE, ..Answer::default() }))
     }
 
-    fn start_until(&mut self, id: Id, call: Call, _: Micros) -> Self::Call {
-        self.start(id, call)
+    fn poll_ended(&mut self, _: &mut Context<'_>) -> Poll<(u64, Result<Answer, Error>)> {
+        self.ended += 1;
+        Poll::Ready((self.ended - 1, Ok(Answer { bytes_read: MAX_VALUE, ..Answer::default() })))
     }
 
     fn now(&self) -> Micros {
@@ -31,10 +32,6 @@ impl Runtime for Expired {
     fn id(&self, _: &[u8]) -> Id {
         unreachable!("no key has a name")
     }
-}
-
-impl Lists for Expired {
-    type Listing = Iter<std::array::IntoIter<Listed, 2>>;
 
     fn list(&mut self, _: usize, _: &SlotSet) -> Result<Self::Listing, Reason> {
         let ids = (0..1000u128).map(|number| Id(number.to_be_bytes())).collect();
@@ -44,8 +41,14 @@ impl Lists for Expired {
 
 #[test]
 fn values_that_have_expired_keep_the_window_small() {
-    let limits =
-        Limits { purpose: Purpose::Read, reads: 1000, bytes: MAX_BYTES, largest: MAX_VALUE };
+    let limits = Limits {
+        purpose: Purpose::Read,
+        reads: 1000,
+        bytes: MAX_BYTES,
+        largest: MAX_VALUE,
+        begun: 0,
+        is_hurried: false,
+    };
     let position = ScanPosition::default();
     let mut part = Part { runtime: Expired::default(), position, group: None, limits };
     let mut group = part.list().unwrap().unwrap();
@@ -53,8 +56,9 @@ fn values_that_have_expired_keep_the_window_small() {
     while let Poll::Ready(Step::Read(..)) =
         group.poll_step(runtime, position, limits, &mut Context::from_waker(waker))
     {
-        (group.last, group.done) = (group.ids.pop_front(), group.done + 1);
-        assert!(group.running.len() <= MAX_BYTES / MAX_VALUE, "{} reads", group.running.len());
+        group.last = group.ids.pop_front();
+        let running = (runtime.started - runtime.ended) as usize;
+        assert!(running <= MAX_BYTES / MAX_VALUE, "{running} reads");
     }
-    assert_eq!(group.done, 1000);
+    assert_eq!((runtime.ended, group.last), (1000, Some(Id(999_u128.to_be_bytes()))));
 }

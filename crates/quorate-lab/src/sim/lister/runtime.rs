@@ -3,10 +3,12 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::task::{Context, Poll};
 
 use futures_channel::{mpsc, oneshot};
 use futures_util::future::{FutureExt, LocalBoxFuture};
-use quorate_engine::composite::{self, Call, Listed, Lists, Runtime};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use quorate_engine::composite::{self, Call, Listed, Lists};
 use quorate_engine::error::{Error, Reason};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Id;
@@ -21,8 +23,17 @@ struct Queues {
     listings: VecDeque<(usize, SlotSet, mpsc::UnboundedSender<Listed>)>,
 }
 
-#[derive(Clone, Default)]
-pub struct Simulated(Rc<RefCell<Queues>>);
+type Ended = (u64, Result<composite::Answer, Error>);
+
+#[derive(Default)]
+pub struct Simulated(Rc<RefCell<Queues>>, FuturesUnordered<LocalBoxFuture<'static, Ended>>);
+
+/// A clone shares the queues, and has calls of its own.
+impl Clone for Simulated {
+    fn clone(&self) -> Self {
+        Self(self.0.clone(), FuturesUnordered::new())
+    }
+}
 
 impl Simulated {
     pub fn set_clock(&self, now: Micros) {
@@ -44,17 +55,18 @@ impl Simulated {
     }
 }
 
-impl Runtime for Simulated {
-    type Call = LocalBoxFuture<'static, Result<composite::Answer, Error>>;
+impl Lists for Simulated {
+    type Listing = mpsc::UnboundedReceiver<Listed>;
 
-    fn start(&mut self, id: Id, _: Call) -> Self::Call {
+    fn begin(&mut self, number: u64, id: Id, _: Call) {
         let (answer, call) = oneshot::channel();
         self.0.borrow_mut().calls.push((id, answer));
-        call.map(|ended| ended.unwrap_or(Err(Error::NotApplied(Reason::Stopped)))).boxed_local()
+        let stopped = Err(Error::NotApplied(Reason::Stopped));
+        self.1.push(call.map(move |ended| (number, ended.unwrap_or(stopped))).boxed_local());
     }
 
-    fn start_until(&mut self, _: Id, _: Call, _: Micros) -> Self::Call {
-        unreachable!("a scan sets no deadline")
+    fn poll_ended(&mut self, context: &mut Context<'_>) -> Poll<Ended> {
+        self.1.poll_next_unpin(context).map(|it| it.expect("a scan polls only while it has calls"))
     }
 
     fn now(&self) -> Micros {
@@ -65,10 +77,6 @@ impl Runtime for Simulated {
     fn id(&self, name: &[u8]) -> Id {
         Id(name.first_chunk().copied().unwrap_or_default())
     }
-}
-
-impl Lists for Simulated {
-    type Listing = mpsc::UnboundedReceiver<Listed>;
 
     fn list(&mut self, first: usize, wanted: &SlotSet) -> Result<Self::Listing, Reason> {
         let (sender, listing) = mpsc::unbounded();

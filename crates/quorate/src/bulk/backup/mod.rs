@@ -23,6 +23,7 @@ mod points;
 mod ranges;
 mod steps;
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ use self::job::Job;
 pub(super) use self::key::BackupKey;
 use self::manifest::MANIFEST;
 use self::patience::Patience;
-use self::ranges::{Copier, Plan};
+use self::ranges::{COPIERS_A_GROUP, Copier, Plan};
 use self::steps::Steps;
 use super::shard::Shard;
 use super::source::{Reading, Skipped, temp_dir};
@@ -50,7 +51,7 @@ use crate::output::{count, note, say};
 use crate::times::{self, date};
 
 /// How many groups one process copies at once.
-const MOST_COPIERS: usize = 8;
+const MOST_GROUPS: usize = 8;
 
 /// Write every key and value to an encrypted, signed backup. Run it again to resume
 #[derive(Debug, clap::Args)]
@@ -103,7 +104,9 @@ impl Backup {
             let client = client.sibling()?;
             Ok(Copier { plan, directory, comparison, client, reading, skipped, patience })
         };
-        let copiers = (0..client.map().layout.groups.len().min(MOST_COPIERS)).map(copier);
+        let groups = client.map().layout.groups.len().min(MOST_GROUPS);
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let copiers = (0..cores.clamp(groups, groups * COPIERS_A_GROUP)).map(copier);
         let copiers = copiers.collect::<Result<Vec<_>>>()?;
         let steps =
             Steps { directory, client, settings, keep: self.keep, reading, skipped, own: None };

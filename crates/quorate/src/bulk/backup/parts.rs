@@ -13,7 +13,7 @@ use super::folder::Folder;
 use super::format::{Hash, Link, Part, Records, hash};
 
 /// A part ends with the record that makes it this long.
-const PART_BYTES: usize = 16 << 20;
+const PART_BYTES: usize = 8 << 20;
 
 /// Cuts the records of a step or a range into parts.
 pub(super) struct PartWriter<'a> {
@@ -23,6 +23,8 @@ pub(super) struct PartWriter<'a> {
     step: u64,
     /// The open part, and how much it has been given.
     part: Option<(StreamWriter<Vec<u8>>, usize)>,
+    /// The last part's buffer.
+    spare: Vec<u8>,
     index: Vec<u8>,
     encoded: Vec<u8>,
     records: Records,
@@ -34,8 +36,8 @@ impl<'a> PartWriter<'a> {
         (recipient, key): (&'a age::pq::Recipient, &'a IndexKey),
         step: u64,
     ) -> Self {
-        let (part, index, encoded, records) = Default::default();
-        Self { folder, recipient, key, step, part, index, encoded, records }
+        let (part, spare, index, encoded, records) = Default::default();
+        Self { folder, recipient, key, step, part, spare, index, encoded, records }
     }
 
     pub(super) fn push(&mut self, id: Id, record: &Record) -> Result<()> {
@@ -59,7 +61,7 @@ impl<'a> PartWriter<'a> {
             Some(part) => part,
             none => {
                 let encryptor = age::Encryptor::with_recipients([self.recipient as _].into_iter())?;
-                none.insert((encryptor.wrap_output(Vec::new())?, 0))
+                none.insert((encryptor.wrap_output(std::mem::take(&mut self.spare))?, 0))
             }
         };
         writer.write_all(&self.encoded)?;
@@ -79,6 +81,8 @@ impl<'a> PartWriter<'a> {
         };
         self.folder.create(part.name(), &bytes)?;
         self.folder.create(part.index_name(), &index)?;
+        self.spare = bytes;
+        self.spare.clear();
         self.index.clear();
         self.records.parts.push(part);
         Ok(())

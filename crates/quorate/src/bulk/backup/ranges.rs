@@ -1,4 +1,4 @@
-//! Copies the slots that have no range or patch yet, on a thread for each group.
+//! Copies the slots that have no range or patch yet, on a few threads for each group.
 
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -18,6 +18,8 @@ use crate::bulk::source::{Reading, Skipped, explain};
 const RANGE_TIME: Duration = Duration::from_secs(2);
 /// How many slots a thread's first range has.
 const FIRST_RANGE: usize = 16;
+/// One thread, with its client's, reads about a third as fast as a group can answer.
+pub(super) const COPIERS_A_GROUP: usize = 3;
 
 /// The work that the threads share.
 pub(super) struct Plan {
@@ -86,8 +88,9 @@ impl Plan {
         Ending(self)
     }
 
-    /// Waits for up to `count` slots of one group. It prefers a group that no other thread is reading.
-    fn take(&self, client: &Client, count: usize) -> Option<(Link, SlotSet)> {
+    /// Waits for up to `count` slots of one group. It prefers a group that other threads are reading least, and leaves
+    /// them some of it.
+    fn take(&self, client: &Client, (least, count): (usize, usize)) -> Option<(Link, SlotSet)> {
         let is_idle = |it: &mut State| !it.is_over && it.left() == it.begun.count();
         let state = self.has_changed.wait_while(self.state(), is_idle);
         let State { work, begun, is_over, .. } =
@@ -96,8 +99,8 @@ impl Plan {
         let of_group = |group: &_| SlotSet::from_fn(|slot| map.layout.slots[slot] == *group);
         let groups =
             map.layout.groups.keys().map(of_group).filter(|it| it.intersection(due).count() > 0);
-        let slots =
-            groups.min_by_key(|it| it.intersection(begun).count())?.intersection(due).lowest(count);
+        let left = groups.min_by_key(|it| it.intersection(begun).count())?.intersection(due);
+        let slots = left.lowest(count.min((left.count() / COPIERS_A_GROUP).max(least)));
         (*due, *begun) = (due.without(&slots), begun.union(&slots));
         Some((*after, slots))
     }
@@ -135,7 +138,7 @@ pub(super) struct Copier<'a> {
 impl Copier<'_> {
     pub(super) fn run(mut self) {
         let mut count = FIRST_RANGE;
-        while let Some((after, slots)) = self.plan.take(&self.client, count) {
+        while let Some((after, slots)) = self.plan.take(&self.client, (count.div_ceil(8), count)) {
             let began = Instant::now();
             self.plan.finish(&slots, self.copy(after, &slots));
             let pace = RANGE_TIME.div_duration_f64(began.elapsed());
@@ -147,7 +150,9 @@ impl Copier<'_> {
         let digests = self.comparison.after(self.directory, after)?;
         let mut unmet = digests.map(|it| Unmet::new(&it, slots)).transpose()?;
         let position = ScanPosition::default().part(|slot| slots.contains(slot));
-        let mut scan = self.reading.tolerate(self.client.scan_from(position).with_hidden_keys());
+        let mut scan = self
+            .reading
+            .tolerate(self.client.scan_from(position).with_hidden_keys().on_one_client());
         // A patch's parts will be the next step's, and are pruned with that.
         let step = after.step + u64::from(unmet.is_some());
         let (mut writer, mut damaged) = (self.directory.part_writer(step), 0);
@@ -163,7 +168,7 @@ impl Copier<'_> {
                 Some(Err(error)) => self.patience.bear(error).map_err(explain)?,
                 Some(Ok(entry)) => {
                     self.patience.has_worked();
-                    let id = self.client.id(&entry.name);
+                    let id = scan.last_id().expect("it has given an entry");
                     match Record::of(&self.client, entry) {
                         Ok(Some(record)) => {
                             let stored = unmet.as_mut().and_then(|it| it.meet(id));

@@ -168,7 +168,7 @@ impl Restore {
         client: &Client,
         place: &mut Place,
     ) -> Result<Expired> {
-        let (mut loader, mut expired) = (Loader::new(client), Expired::default());
+        let (mut loader, mut expired) = (wanted.loader(), Expired::default());
         let replaces = self.overwrite || self.merge;
         let drain = |loader: &mut Loader| {
             loader.drain().context(WRITE_FAILED)?;
@@ -232,7 +232,7 @@ impl Restore {
 
 /// Deletes each selected key that holds anything but what is wanted, and gives what is left.
 fn delete_rest(wanted: &Wanted, client: &Client, summary: &mut Value) -> Result<Present> {
-    let (mut loader, mut extra) = (Loader::new(client), 0);
+    let (mut loader, mut extra) = (wanted.loader(), 0);
     let present = wanted.compare(&mut wanted.scan().skip_unreadable(), |name, difference| {
         extra += usize::from(matches!(difference, Difference::Extra));
         loader.delete(name).context(WRITE_FAILED).map(|()| true)

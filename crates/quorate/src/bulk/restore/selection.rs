@@ -28,6 +28,7 @@ pub(super) struct Selection {
     excluded: Prefixes,
     /// Of the namespace that is restored into.
     pub(super) slots: SlotSet,
+    is_sharded: bool,
 }
 
 /// They are sorted, and none starts with another.
@@ -52,13 +53,31 @@ impl Selection {
     pub(super) fn new(Selecting { prefix, exclude, shard }: &Selecting) -> Self {
         let included =
             if prefix.is_empty() { Prefixes(vec![Vec::new()]) } else { Prefixes::new(prefix) };
-        Self { included, excluded: Prefixes::new(exclude), slots: shard.slots() }
+        Self {
+            included,
+            excluded: Prefixes::new(exclude),
+            slots: shard.slots(),
+            is_sharded: *shard != Shard::WHOLE,
+        }
+    }
+
+    /// Whether the namespace's applications are out of work until the restore ends, so that it should hurry.
+    pub(super) fn is_whole(&self) -> bool {
+        self.included.begin(b"")
     }
 
     /// The key's id, if it is selected.
     pub(super) fn id(&self, client: &Client, name: &[u8]) -> Option<quorate_client::Id> {
-        let is_named = self.included.begin(name) && !self.excluded.begin(name);
-        is_named.then(|| client.id(name)).filter(|id| self.slots.contains(slot(id)))
+        self.has_name(name).then(|| client.id(name)).filter(|id| self.slots.contains(slot(id)))
+    }
+
+    /// Whether it is selected. That seldom needs its id.
+    pub(super) fn has(&self, client: &Client, name: &[u8]) -> bool {
+        if self.is_sharded { self.id(client, name).is_some() } else { self.has_name(name) }
+    }
+
+    pub(super) fn has_name(&self, name: &[u8]) -> bool {
+        self.included.begin(name) && !self.excluded.begin(name)
     }
 }
 

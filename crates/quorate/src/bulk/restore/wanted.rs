@@ -6,7 +6,7 @@ use std::iter::Peekable;
 use anyhow::Result;
 use quorate_client::sorted::{Sorter, Table};
 use quorate_client::spooled::Whole;
-use quorate_client::{Client, Entry, Error, Id, Scan, ScanPosition};
+use quorate_client::{Client, Entry, Error, Id, Loader, Scan, ScanPosition};
 
 use super::selection::Selection;
 use crate::bulk::backup::Archive;
@@ -82,9 +82,9 @@ impl<'a> Wanted<'a> {
     /// Reads them again, with their numbers.
     pub(super) fn each(&self, mut visit: impl FnMut(u64, Whole) -> Result<()>) -> Result<()> {
         let mut numbers = 0..;
-        let visit = |entry: Whole| match self.selection.id(self.client, entry.name()) {
-            Some(_) => visit(numbers.next().expect("they never end"), entry),
-            None => Ok(()),
+        let visit = |entry: Whole| match self.selection.has(self.client, entry.name()) {
+            true => visit(numbers.next().expect("they never end"), entry),
+            false => Ok(()),
         };
         self.backup.read(visit).map(drop)
     }
@@ -92,7 +92,14 @@ impl<'a> Wanted<'a> {
     /// A scan of the selected slots, which gives only the heads of long lists.
     pub(super) fn scan(&self) -> Scan {
         let position = ScanPosition::default().part(|slot| self.selection.slots.contains(slot));
-        self.client.scan_from(position).heads_only().temp_dir(self.backup.scratch.clone())
+        let scan =
+            self.client.scan_from(position).heads_only().temp_dir(self.backup.scratch.clone());
+        if self.selection.is_whole() { scan.hurried() } else { scan }
+    }
+
+    pub(super) fn loader(&self) -> Loader {
+        let loader = Loader::new(self.client);
+        if self.selection.is_whole() { loader.hurried() } else { loader }
     }
 
     /// Reads such a scan, and passes each selected key that differs to `goes_on`. It gives nothing if that says to
@@ -104,12 +111,15 @@ impl<'a> Wanted<'a> {
     ) -> Result<Option<Present>> {
         let (mut find, mut present, mut count) =
             (self.table.finder(), Sorter::new(&self.backup.scratch), 0);
-        let mut entries = std::iter::from_fn(|| scan.wait_next()).fuse().peekable();
+        let mut entries =
+            std::iter::from_fn(|| Some((scan.wait_next()?, scan.last_id()))).fuse().peekable();
         while entries.peek().is_some() {
             let (mut shared, mut rows) = (Vec::new(), Vec::new());
-            for entry in entries.by_ref().take(ENTRIES) {
+            for (entry, id) in entries.by_ref().take(ENTRIES) {
                 let entry = entry.map_err(crate::bulk::source::explain)?;
-                let Some(id) = self.selection.id(self.client, &entry.name) else { continue };
+                let Some(id) = id.filter(|_| self.selection.has_name(&entry.name)) else {
+                    continue;
+                };
                 if let Some(row) = find(&id)? {
                     rows.push((entry.name.clone(), row));
                     shared.push(entry);
