@@ -97,6 +97,7 @@ tests:
       - {series: 'quorate_replica_disk_full{instance="a"}', values: '0x9 1x50'}
       - {series: 'quorate_replica_store_disk_bytes{instance="a"}', values: '1000x60'}
       - {series: 'quorate_replica_disk_free_bytes{instance="a"}', values: '250x9 249x50'}
+      - {series: 'quorate_replica_index_percent{instance="a"}', values: '79x9 100x50'}
       - {series: 'quorate_replica_damage_total{instance="a"}', values: '0x9 1x50'}
       - {series: 'quorate_replica_epoch{instance="a"}', values: '1x60'}
       - {series: 'quorate_replica_epoch{instance="b"}', values: '1x9 2x50'}
@@ -114,6 +115,8 @@ tests:
           - {labels: '{alertname="QuorateDiskFull"}', value: 1}
           - {labels: '{alertname="QuorateDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="QuorateEpochsDiffer"}', value: 1}
+          - {labels: '{alertname="QuorateMemoryFull"}', value: 1}
+          - {labels: '{alertname="QuorateMemoryNearlyFull"}', value: 1}
           - {labels: '{alertname="QuoratePeerAccused"}', value: 1}
           - {labels: '{alertname="QuorateReplicaBehind"}', value: 1}
           - {labels: '{alertname="QuorateReplicaNotVoting"}', value: 1}

@@ -66,6 +66,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The store on {{ $labels.instance }} has filled four fifths of its room"
+      - alert: QuorateMemoryFull
+        expr: quorate_replica_index_percent >= 100
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes, because its index has filled its memory"
+      - alert: QuorateMemoryNearlyFull
+        expr: quorate_replica_index_percent >= 80
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The index on {{ $labels.instance }} has filled four fifths of its memory"
       - alert: QuorateStoreDamaged
         expr: increase(quorate_replica_damage_total[1h]) > 0
         labels: {severity: warning}

@@ -85,6 +85,8 @@ pub struct Tuning {
     pub max_staged_bytes: usize,
     /// The memory for small values that were lately read.
     pub value_cache_bytes: usize,
+    /// How many keys its memory has room for, apart from an overdraft of an eighth.
+    pub max_keys: Option<u64>,
     /// Its other bounds.
     pub limits: Limits,
 }
@@ -97,6 +99,7 @@ impl Default for Tuning {
             passes: pass::Settings::default(),
             max_staged_bytes: 128 << 20,
             value_cache_bytes: 64 << 20,
+            max_keys: None,
             limits: Limits::default(),
         }
     }

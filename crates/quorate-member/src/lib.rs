@@ -149,6 +149,7 @@ impl<S: Storage> Replica<S> {
 
     /// Acts on a commit that is durable and marked.
     fn landed(&mut self, stage: Stage) {
+        self.land_admissions();
         self.counters.commits += 1;
         self.facts_landed();
         self.tell_new_revocations();

@@ -43,10 +43,12 @@ pub struct Status {
     pub seconds_left: Option<u64>,
     /// Whether its disk is too full for writes that grow a record.
     pub disk_full: bool,
-    /// Whether its disk has no room for writes or credentials that its peers hold.
+    /// Whether it has no room for writes or credentials that its peers hold.
     pub lacks_room: bool,
     /// What is free on its disk, apart from the store's reserve.
     pub free_bytes: u64,
+    /// Its keys, in percent of those that its memory has room for. From 100 on, it refuses writes that grow a record.
+    pub index_percent: u8,
     /// How many damaged records it has yet to mend. It gives no answer for their keys.
     pub unreadable: u64,
     /// How long its commit in flight has taken so far, or zero if it has none.
@@ -75,6 +77,7 @@ impl Status {
             disk_full: false,
             lacks_room: false,
             free_bytes: 0,
+            index_percent: 0,
             unreadable: 0,
             commit_age: 0,
             reached_by: 3 * map.faults() as u32,
@@ -82,6 +85,16 @@ impl Status {
             sessions: 0,
             counters: Counters::default(),
         }
+    }
+
+    /// Whether it refuses writes for lack of memory.
+    pub fn is_memory_full(&self) -> bool {
+        self.index_percent >= 100
+    }
+
+    /// Whether it soon will, or does.
+    pub fn is_memory_short(&self) -> bool {
+        self.index_percent >= 80
     }
 
     /// Whether writes are held up by a commit that its disk does not finish.

@@ -176,6 +176,11 @@ pub trait Storage: WriteStore {
     /// How much room is left. It is cheap, and may be a moment out of date.
     fn space(&self) -> Space;
 
+    /// How many keys its index has.
+    fn keys(&self) -> u64 {
+        self.usages().iter().map(|(_, usage)| usage.keys).sum()
+    }
+
     /// Every note, as a name and a value. Read once, at start-up.
     fn notes(&self) -> Result<Vec<Note>, Damaged>;
 }

@@ -502,12 +502,21 @@ pub enum Refusal {
     Closed,
     #[error("its release does not know the request")]
     Unsupported,
+    #[error("its memory has no room for more keys")]
+    MemoryFull,
 }
 
 impl Refusal {
     /// Whether it lasts until somebody frees some room.
     pub fn is_for_lack_of_room(self) -> bool {
-        matches!(self, Self::DiskFull | Self::TooManyWriters | Self::OverQuota | Self::OverShare)
+        matches!(
+            self,
+            Self::DiskFull
+                | Self::TooManyWriters
+                | Self::OverQuota
+                | Self::OverShare
+                | Self::MemoryFull
+        )
     }
 }
 

@@ -12,6 +12,8 @@ use quorate_protocol::wire::MAX_FRAME;
 use quorate_protocol::wire::MAX_PAGE_RECORDS;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::memory;
+
 /// A replica takes in writes until twice this waits, and one commit may have them all.
 const MAX_STAGED_BYTES: usize = quorate_store::MAX_COMMIT_BYTES / 2 - 2 * MAX_FRAME;
 
@@ -66,6 +68,8 @@ pub struct Tuning {
     pub max_staged_bytes: usize,
     /// The memory for small values that were lately read.
     pub value_cache_bytes: usize,
+    /// The memory that it may use, which limits its keys. Zero stands for all that the machine or its cgroup has.
+    pub memory_bytes: u64,
     /// How fast the store checks its own files. Zero turns that off.
     pub scrub_bytes_per_second: u64,
     /// See [`quorate_store::Options::slack_percent`].
@@ -166,6 +170,7 @@ impl Default for Tuning {
             grace_seconds: machine.passes.grace / SECOND,
             max_staged_bytes: machine.max_staged_bytes,
             value_cache_bytes: machine.value_cache_bytes,
+            memory_bytes: 0,
             scrub_bytes_per_second: quorate_store::Options::default().scrub_bytes_per_second,
             log_slack_percent: quorate_store::Options::default().slack_percent,
         }
@@ -174,6 +179,7 @@ impl Default for Tuning {
 
 impl From<Tuning> for quorate_member::Tuning {
     fn from(tuning: Tuning) -> Self {
+        let memory = Some(tuning.memory_bytes).filter(|it| *it > 0).or_else(memory::available);
         Self {
             commit_interval: tuning.commit_interval_us,
             page_records: tuning.page_records,
@@ -189,6 +195,7 @@ impl From<Tuning> for quorate_member::Tuning {
             },
             max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
             value_cache_bytes: tuning.value_cache_bytes,
+            max_keys: memory.map(|it| memory::max_keys(it, tuning.value_cache_bytes as u64)),
             ..Self::default()
         }
     }

@@ -167,6 +167,11 @@ impl Collector for Scrape {
                 status.disk_full.into(),
             ),
             ("disk_free_bytes", "Free space, apart from the reserve.", status.free_bytes),
+            (
+                "index_percent",
+                "Its keys, in percent of what its memory allows.",
+                status.index_percent.into(),
+            ),
             ("unreadable", "Damaged records that it has yet to mend.", status.unreadable),
             ("commit_age_seconds", "The age of the commit in flight.", status.commit_age / SECOND),
             ("reached_by", "Members of its group with a session to it.", status.reached_by.into()),

@@ -12,6 +12,7 @@ mod format;
 mod health;
 mod log;
 mod marker;
+mod memory;
 mod open;
 mod origin;
 mod server;

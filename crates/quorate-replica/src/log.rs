@@ -20,6 +20,8 @@ pub(crate) struct ChangeLog {
     wait: Option<Wait>,
     wait_due: Option<Micros>,
     disk_full: bool,
+    /// Whether its memory is short, and whether it is full.
+    memory: (bool, bool),
     damaged: u64,
     /// The kind of cause that has held a watermark back for longest.
     stuck: Option<&'static str>,
@@ -97,6 +99,16 @@ impl ChangeLog {
         match (std::mem::replace(&mut self.disk_full, status.disk_full), status.disk_full) {
             (false, true) => error!("the disk is full; refusing writes that grow a record"),
             (true, false) => info!("the disk has room again"),
+            _ => {}
+        }
+
+        let memory = (status.is_memory_short(), status.is_memory_full());
+        match (std::mem::replace(&mut self.memory, memory), memory) {
+            ((_, false), (_, true)) => {
+                error!("the index has filled its memory; refusing writes that grow a record");
+            }
+            ((_, true), (_, false)) => info!("the index has room again"),
+            ((false, _), (true, _)) => warn!("the index has filled four fifths of its memory"),
             _ => {}
         }
 

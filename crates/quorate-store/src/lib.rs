@@ -264,6 +264,10 @@ impl Storage for Reader {
         self.source.usages()
     }
 
+    fn keys(&self) -> u64 {
+        self.source.keys()
+    }
+
     fn space(&self) -> Space {
         self.source.space()
     }

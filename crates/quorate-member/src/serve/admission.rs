@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::space::{Change, Occupancy, Overdrafts, Room, Source, admits_facts};
+use super::space::{Change, Keys, Occupancy, Overdrafts, Room, Source, admits_facts};
 use crate::{Replica, SessionId};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::batch::HashedBatch;
@@ -29,6 +29,8 @@ pub(super) struct Admissions {
     is_shared: bool,
     /// The sizes of peers' writes that wait for a commit to begin.
     from_peers: u64,
+    /// How many writes that may add keys wait for a commit to begin, and how many the commit in flight has.
+    new_keys: [u64; 2],
     /// When fetches may go on, for each namespace that has had no room for one, and what was left of the
     /// reserve then.
     turned_away: BTreeMap<Namespace, (Micros, u64)>,
@@ -44,6 +46,17 @@ impl<S: Storage> Replica<S> {
         Room::of(self.store.space()).after(self.staged())
     }
 
+    /// The index's keys, as they are on the disk.
+    pub(crate) fn keys(&self) -> Keys {
+        self.tuning.max_keys.map_or(Keys::UNLIMITED, |most| Keys { held: self.store.keys(), most })
+    }
+
+    /// The same, with all that may be added by what is staged.
+    fn keys_to_come(&self) -> Keys {
+        let (keys, staged) = (self.keys(), self.serving.admissions.borrow().new_keys);
+        Keys { held: keys.held + staged[0] + staged[1], ..keys }
+    }
+
     fn staged(&self) -> u64 {
         self.staging.bytes() as u64 + self.serving.admissions.borrow().from_peers
     }
@@ -56,7 +69,7 @@ impl<S: Storage> Replica<S> {
         let quota = self.quota(namespace);
         let must_share = quota.is_none() && self.serving.admissions.borrow().is_shared;
         let used = if quota.is_some() || must_share { self.used(&namespace) } else { 0 };
-        Occupancy { namespace, used, quota, must_share, room: self.room() }
+        Occupancy { namespace, used, quota, must_share, room: self.room(), keys: self.keys() }
     }
 
     /// Why `namespace` can't grow, if it can't.
@@ -121,11 +134,15 @@ impl<S: Storage> Replica<S> {
     ) {
         let namespace = batch.writer().namespace;
         let mut occupancy = self.occupancy(namespace);
-        if occupancy.shortage(size_of_batch(batch)).is_none() {
+        let (mut keys, count) = (self.keys_to_come(), batch.writes().len() as u64);
+        // Far from the limit, it need not look up which keys are new.
+        if occupancy.shortage(size_of_batch(batch)).is_none() && keys.held + count <= keys.most {
+            self.serving.admissions.get_mut().new_keys[0] += count;
             return;
         }
         let (used, least) = (self.used(&namespace), self.tuning.limits.quota_overdraft_bytes);
-        let overdrafts = &mut self.serving.admissions.borrow_mut().overdrafts;
+        let Admissions { overdrafts, new_keys, .. } = &mut *self.serving.admissions.borrow_mut();
+        let before = keys.held;
         overdrafts.give_back(namespace, used, occupancy.room);
         for (at, verdict) in verdicts.iter_mut().enumerate().filter(|(_, it)| it.is_ok()) {
             let write = &batch.writes()[at];
@@ -135,14 +152,21 @@ impl<S: Storage> Replica<S> {
                 None if essential.contains(at) => Source::Essential,
                 None => Source::Caller,
             };
-            match overdrafts.draw(&occupancy, (self.change(write), source, bytes), least) {
+            let draw = |()| overdrafts.draw(&occupancy, (self.change(write), source, bytes), least);
+            match self.add_key(&mut keys, write, source).and_then(draw) {
                 Ok(()) => occupancy.add(bytes),
                 Err(why) => *verdict = Err(why),
             }
         }
+        new_keys[0] += keys.held - before;
     }
 
-    /// Finds room on the disk for a write that a pass is about to stage.
+    /// Counts a write's key, if that is new.
+    fn add_key(&self, keys: &mut Keys, write: &HashedWrite, source: Source) -> Result<(), Refusal> {
+        self.store.size(write.key()).map_or_else(|| keys.add(source), |_| Ok(()))
+    }
+
+    /// Finds room on the disk and in the index for a write that a pass is about to stage.
     pub(crate) fn admit_from_peer(&self, write: &HashedWrite, source: Source) -> bool {
         let (namespace, bytes) = (write.key().namespace, size(write.ciphertext().len()));
         // The pass tries again later. The other half is for clients.
@@ -155,15 +179,20 @@ impl<S: Storage> Replica<S> {
         {
             return false;
         }
+        let (room, mut keys) = (self.room(), self.keys_to_come());
+        let has_memory = !keys.are_full() || self.add_key(&mut keys, write, source).is_ok();
+        let keys = Keys::UNLIMITED;
         let occupancy =
-            Occupancy { namespace, used: 0, quota: None, must_share: false, room: self.room() };
+            Occupancy { namespace, used: 0, quota: None, must_share: false, room, keys };
         let mut admissions = self.serving.admissions.borrow_mut();
         let mut draw = || {
             admissions.overdrafts.draw(&occupancy, (self.change(write), source, bytes), 0).is_ok()
         };
-        let has_room = !self.staging.is_disk_full() && (bytes <= occupancy.room.free || draw());
+        let has_room =
+            has_memory && !self.staging.is_disk_full() && (bytes <= occupancy.room.free || draw());
         if has_room {
             admissions.from_peers += bytes;
+            admissions.new_keys[0] += 1;
         } else {
             admissions
                 .turned_away
@@ -179,7 +208,13 @@ impl<S: Storage> Replica<S> {
 
     /// The commit that has just begun counts the peers' writes from now on.
     pub(crate) fn hand_over_admissions(&mut self) {
-        self.serving.admissions.get_mut().from_peers = 0;
+        let admissions = self.serving.admissions.get_mut();
+        (admissions.from_peers, admissions.new_keys) = (0, [0, admissions.new_keys[0]]);
+    }
+
+    /// The index has the keys of the commit that has just ended.
+    pub(crate) fn land_admissions(&mut self) {
+        self.serving.admissions.get_mut().new_keys[1] = 0;
     }
 
     /// Finds room for a namespace's own fact.
@@ -207,6 +242,7 @@ impl<S: Storage> Replica<S> {
         if !is_full {
             overdrafts.renew_for_facts();
         }
+        let is_full = is_full || self.keys().are_full();
         let admissions = self.serving.admissions.get_mut();
         admissions.overdrafts = overdrafts;
         admissions

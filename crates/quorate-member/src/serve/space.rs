@@ -18,6 +18,9 @@
 //! | Halves its key, as deletes of large values do, or comes in a merge | While an eighth of the reserve is left |
 //! | Is of a slot that another group still serves | Only in free space |
 //!
+//! Every namespace is also full once the index has as many keys as memory allows. New keys then have an overdraft of an
+//! eighth of those, of which any write may use a quarter, and repair and essential writes half.
+//!
 //! Writes from peers need no room in a quota, or a full namespace's watermark would stop.
 //!
 //! Credentials, revocations and eras' certificates have an overdraft of their own, half as large, so that a thief
@@ -126,6 +129,40 @@ impl Room {
     }
 }
 
+/// How many keys the index has, counting those that have been admitted, and how many its memory allows.
+#[derive(Clone, Copy)]
+pub(crate) struct Keys {
+    pub(crate) held: u64,
+    pub(crate) most: u64,
+}
+
+impl Keys {
+    pub(crate) const UNLIMITED: Self = Self { held: 0, most: u64::MAX / 2 };
+
+    pub(crate) fn are_full(self) -> bool {
+        self.held >= self.most
+    }
+
+    pub(crate) fn percent(self) -> u8 {
+        (self.held * 100 / self.most.max(1)).try_into().unwrap_or(u8::MAX)
+    }
+
+    /// Counts a new key, or says why it can't be stored.
+    pub(crate) fn add(&mut self, source: Source) -> Result<(), Refusal> {
+        let overdraft = match source {
+            Source::Gain => 0,
+            Source::Caller => self.most / 32,
+            Source::Essential | Source::Repair => self.most / 16,
+            Source::Identity | Source::Merge => self.most / 8,
+        };
+        if self.held >= self.most + overdraft {
+            return Err(Refusal::MemoryFull);
+        }
+        self.held += 1;
+        Ok(())
+    }
+}
+
 /// How things stand for one namespace, counting what is staged.
 #[derive(Clone, Copy)]
 pub(crate) struct Occupancy {
@@ -135,6 +172,7 @@ pub(crate) struct Occupancy {
     /// Whether it has no quota, and other namespaces use the disk.
     pub(crate) must_share: bool,
     pub(crate) room: Room,
+    pub(crate) keys: Keys,
 }
 
 impl Occupancy {
@@ -157,9 +195,10 @@ impl Occupancy {
             Some(Refusal::OverQuota)
         } else if bytes > self.room.free {
             Some(Refusal::DiskFull)
+        } else if self.must_share && self.used / SHARE > self.room.unused() {
+            Some(Refusal::OverShare)
         } else {
-            (self.must_share && self.used / SHARE > self.room.unused())
-                .then_some(Refusal::OverShare)
+            self.keys.are_full().then_some(Refusal::MemoryFull)
         }
     }
 }

@@ -241,6 +241,7 @@ impl<S: Storage> Replica<S> {
             disk_full: self.is_out_of_space(),
             lacks_room,
             free_bytes: self.store.space().free_bytes,
+            index_percent: self.keys().percent(),
             unreadable,
             commit_age: self.staging.commit_age(self.now.steady),
             reached_by: self.sessions.reached_by(self.peers.mates()),

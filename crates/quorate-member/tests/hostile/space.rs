@@ -1,5 +1,6 @@
 //! Namespaces at their quota, on full disks, and evicted.
 
+mod memory;
 mod peers;
 mod shares;
 mod tenants;

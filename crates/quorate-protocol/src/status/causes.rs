@@ -70,7 +70,7 @@ impl Cause {
                 )
             }
             Self::Closed => WHY_CLOSED.into(),
-            Self::Full => "the disk is full".into(),
+            Self::Full => "the disk or the memory is full".into(),
             Self::Comparing => "every key is being compared with the peers'".into(),
             Self::Following(_) if servers.is_empty() => "missed writes are being fetched".into(),
             Self::Following(_) => format!("repair waits for {servers}"),

@@ -211,6 +211,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         disk_full: false,
         lacks_room: false,
         free_bytes: 13,
+        index_percent: 21,
         unreadable: 9,
         commit_age: 8,
         reached_by: 9,

@@ -385,6 +385,10 @@ impl Storage for State {
         self.namespaces.usages()
     }
 
+    fn keys(&self) -> u64 {
+        self.index.keys()
+    }
+
     fn space(&self) -> Space {
         *self.space.lock()
     }

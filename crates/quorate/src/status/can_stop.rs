@@ -4,7 +4,7 @@ use anyhow::ensure;
 use quorate_protocol::status::WHY_CLOSED;
 
 use super::render::why_unsound;
-use super::report::{Replica, Report};
+use super::report::{Replica, Report, State};
 use super::{client_admin, examine};
 use crate::cli::Global;
 use crate::exit::Exit;
@@ -49,7 +49,8 @@ impl Args {
         let obstacle = |group| {
             let members = report.nodes.iter().filter(|node| node.group == Some(group));
             // With more than f full, the group only reads and deletes, which a full member does too.
-            let full = members.clone().filter(|node| node.disk_full).count();
+            let is_full = |node: &&Replica| node.disk_full || node.state == State::MemoryFull;
+            let full = members.clone().filter(is_full).count();
             let is_full = full > usize::from(report.faults);
             let (named, others): (Vec<_>, Vec<_>) = members.partition(is_named);
             let unsound: Vec<String> =

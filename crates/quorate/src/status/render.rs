@@ -55,6 +55,7 @@ pub(super) fn text(report: &Report) -> String {
         .into_iter()
         .chain(namespaces(report))
         .chain(full_disks(report))
+        .chain(short_memories(report))
         .chain(watermarks::text(&report.stuck_watermarks))
         .chain(report.groups.iter().filter_map(|group| advice(report, group)))
         .collect::<Vec<_>>()
@@ -92,14 +93,26 @@ fn full_disks(report: &Report) -> Option<String> {
     })
 }
 
-/// Why a member can't be relied on for a quorum, if it has not just shown that it can. A full disk is
-/// no reason if its whole group is full.
+fn short_memories(report: &Report) -> Option<String> {
+    let short = report.nodes.iter().filter(|node| node.memory_short);
+    let each = short.filter_map(|node| Some(format!("{}% on {}", node.index_percent?, node.name)));
+    let all = each.collect::<Vec<_>>().join(", ");
+    (!all.is_empty()).then(|| {
+        format!(
+            "The index has filled much of its memory: {all}. At 100% a server refuses writes that \
+             add a key or grow a value. Add memory or a group."
+        )
+    })
+}
+
+/// Why a member can't be relied on for a quorum, if it has not just shown that it can. Being full is
+/// no reason if its whole group is.
 pub(super) fn why_unsound(node: &Replica, is_group_full: bool) -> Option<String> {
     let passed = node.read_us.is_some() && node.problem.is_none() && !node.misbehaving;
     let state = if node.misbehaving { "misbehaving".into() } else { label(node.state) };
     let cause = node.problem.as_ref().map(|problem| format!(" ({problem})")).unwrap_or_default();
-    let is_sound =
-        passed && (node.state == State::Voting || is_group_full && node.state == State::DiskFull);
+    let is_full = matches!(node.state, State::DiskFull | State::MemoryFull);
+    let is_sound = passed && (node.state == State::Voting || is_group_full && is_full);
     (!is_sound).then(|| format!("{} is {state}{cause}", node.name))
 }
 

@@ -70,6 +70,7 @@ pub(super) enum State {
     /// Says that it votes, but left a read unanswered or answered it wrongly.
     Failing,
     DiskFull,
+    MemoryFull,
     DiskStalled,
     Adopting,
     Unproven,
@@ -104,6 +105,10 @@ pub(super) struct Replica {
     pub commit_age_ms: Option<u64>,
     pub disk_full: bool,
     pub free_bytes: Option<u64>,
+    /// Its keys, in percent of what its memory allows.
+    pub index_percent: Option<u8>,
+    /// Whether that is four fifths or more.
+    pub memory_short: bool,
     /// How many damaged records it has yet to mend.
     pub unreadable: Option<u64>,
     /// How many other members of its group have a session to it.
@@ -229,6 +234,8 @@ impl Replica {
             commit_age_ms: status.map(|status| status.commit_age / MILLISECOND),
             disk_full: status.is_some_and(|status| status.disk_full),
             free_bytes: status.map(|status| status.free_bytes),
+            index_percent: status.map(|status| status.index_percent),
+            memory_short: status.is_some_and(Status::is_memory_short),
             unreadable: status.map(|status| status.unreadable),
             reached_by: status.map(|status| status.reached_by),
             problem: answer.as_ref().err().map(Problem::to_string).or(fault.map(Fault::to_string)),
@@ -264,6 +271,7 @@ fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>, is_cut_o
         Condition::Voting if status.wait.is_some() => State::Merging,
         Condition::Voting if standing.epoch < map.epoch() => State::OldMap,
         Condition::Voting if status.disk_full => State::DiskFull,
+        Condition::Voting if status.is_memory_full() => State::MemoryFull,
         Condition::Voting if standing.behind || matches!(fault, Some(Fault::Behind { .. })) => {
             State::Behind
         }

@@ -79,6 +79,35 @@ fn log_bytes(dev: &Dev) -> u64 {
 }
 
 #[test]
+fn an_index_that_fills_its_memory_warns_and_then_refuses_new_keys_until_some_are_dropped() {
+    // That is room for 848 keys.
+    let dev = Dev::start("--replica-tuning memory_bytes=100000 --replica-tuning grace_seconds=1");
+    let client = open(&dev, "cluster/client/client.toml");
+    let put = |key: usize| client.put(key.to_string(), "1").wait().map(drop);
+    let put_at_once = |keys: Range<usize>| {
+        let puts = Vec::from_iter(keys.map(|key| client.put(key.to_string(), "1")));
+        puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    };
+    put_at_once(0..600);
+    assert!(!dev.run("status").ok().contains("memory"));
+    put_at_once(600..700);
+    eventually("it warns", || dev.run("status").ok().contains("82% on node-0, 82% on node-1"));
+
+    let (saved, error) = (700..900).find_map(|key| Some((key, put(key).err()?))).unwrap();
+    let cause = Cause::NoRoom { group: 0, why: Refusal::MemoryFull };
+    assert_eq!(error, Error::NotApplied(Reason::Protocol(cause)));
+    assert!(ask_gateway(&dev, "SET new 1").contains("no room for more keys"));
+    assert_eq!(ask_gateway(&dev, "INCR 0"), ":2");
+    assert_eq!(client.get((saved - 1).to_string()).wait().unwrap(), Some("1".into()));
+    eventually("status says so", || {
+        dev.run("status --json").json()["nodes"][0]["state"] == "memory_full"
+    });
+
+    (0..50).for_each(|key| _ = client.delete(key.to_string()).wait().unwrap());
+    eventually("there is room again", || put(saved).is_ok());
+}
+
+#[test]
 fn a_quota_refuses_growth_as_not_applied_until_keys_are_deleted() {
     let dev = Dev::start("");
     let client = open(&dev, "cluster/client/client.toml");
