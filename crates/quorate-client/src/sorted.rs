@@ -86,12 +86,13 @@ impl<T: Value> Table<T> {
     /// Gives what looks up ids. That is quick if they come as a scan gives them.
     pub fn finder(&self) -> impl FnMut(&Id) -> io::Result<Option<T>> {
         let mut loaded = VecDeque::<(usize, Vec<(Id, T)>)>::new();
+        let number = |id: &Id| u128::from_be_bytes(id.0);
         move |id| {
             let rows = match loaded.iter().position(|it| it.0 == slot(id)) {
                 Some(at) => loaded.remove(at).expect("it is there"),
                 None => (slot(id), self.slot(slot(id))?),
             };
-            let found = rows.1.binary_search_by_key(id, |row| row.0).ok();
+            let found = rows.1.binary_search_by_key(&number(id), |row| number(&row.0)).ok();
             let found = found.map(|at| rows.1[at].1.clone());
             loaded.push_front(rows);
             loaded.truncate(SLOTS_IN_MEMORY);

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, OnceCell};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use quorate_client::cut::{LongLists, Overlay, Settings};
@@ -18,7 +19,7 @@ use super::folder::Folder;
 use super::format::{Hash, Name, Origin, hash};
 use super::key::read_identity;
 use super::manifest::{MANIFEST, Manifest};
-use super::parts::{self, decrypt};
+use super::parts::{decrypt, records_of_each};
 use super::points::{Point, Points};
 use crate::bulk::source::{Reading, temp_dir};
 use crate::bulk::{Progress, own_access};
@@ -82,9 +83,10 @@ impl Opening {
         } else {
             let at = self.at.unwrap_or(Micros::MAX);
             let point = self.with_points((&folder, &identity), global, |points| points.find(at))?;
-            let changes =
-                point.parts.changes.iter().flat_map(|it| parts::records(&folder, &identity, it));
-            let overlay = Overlay::new(&scratch, changes)?;
+            let overlay = thread::scope(|scope| {
+                let each = records_of_each(scope, (&folder, &identity), point.parts.changes.iter());
+                Overlay::new(&scratch, each.flatten())
+            })?;
             let Point { origin, time, step, .. } = point;
             (
                 Contents::Point(point.into(), overlay),
@@ -224,16 +226,19 @@ impl Archive {
     ) -> Result<u64> {
         let (total, done) =
             (point.parts.ranges.iter().map(|it| it.0.length).sum::<u64>(), Cell::new(0));
-        let ranges = point.parts.ranges.iter().flat_map(|(part, slots)| {
-            done.update(|done| done + part.length);
-            let records = parts::records(&self.folder, &self.identity, part);
-            records.filter(|it| it.as_ref().map_or(true, |(id, _)| slots.contains(slot(id))))
-        });
         let (mut lists, mut skipped) = (LongLists::new(&Settings::new(self.scratch.clone()))?, 0);
-        for record in overlay.over(ranges) {
-            let share = done.get() as f64 / total as f64;
-            lists.sift(record?)?.map_or(Ok(()), |entry| visit(entry, share))?;
-        }
+        thread::scope(|scope| {
+            let (ranges, opener) = (point.parts.ranges.iter(), (&self.folder, &self.identity));
+            let each = records_of_each(scope, opener, ranges.clone().map(|it| &it.0));
+            let ranges = ranges.zip(each).flat_map(|((part, slots), records)| {
+                done.update(|done| done + part.length);
+                records.filter(|it| it.as_ref().map_or(true, |(id, _)| slots.contains(slot(id))))
+            });
+            overlay.over(ranges).try_for_each(|record| {
+                let share = done.get() as f64 / total as f64;
+                lists.sift(record?)?.map_or(Ok(()), |entry| visit(entry, share))
+            })
+        })?;
         while let Some(list) = lists.next_list().transpose() {
             match list.and_then(Whole::check) {
                 Ok(list) => visit(list, 1.0)?,

@@ -1,7 +1,10 @@
 //! Writes and reads the parts that hold a backup's records.
 
+use std::collections::VecDeque;
 use std::io::{Read, Write};
+use std::panic::resume_unwind;
 use std::path::PathBuf;
+use std::thread::Scope;
 
 use age::stream::StreamWriter;
 use anyhow::{Context, Result, ensure};
@@ -14,6 +17,8 @@ use super::format::{Hash, Link, Part, Records, hash};
 
 /// A part ends with the record that makes it this long.
 const PART_BYTES: usize = 8 << 20;
+/// Opening a part takes about as long as using its records.
+const PARTS_AHEAD: usize = 2;
 
 /// Cuts the records of a step or a range into parts.
 pub(super) struct PartWriter<'a> {
@@ -117,7 +122,7 @@ pub(super) fn decrypt(identity: &dyn age::Identity, encrypted: &[u8]) -> Result<
 }
 
 /// A part's records. They must not be read after an error.
-pub(super) fn records(
+fn records(
     folder: &Folder,
     identity: &dyn age::Identity,
     part: &Part,
@@ -129,7 +134,21 @@ pub(super) fn records(
     rows(path, opened)
 }
 
-/// The same for its index.
+/// The records of each of these parts in turn. Threads check and decrypt the next few meanwhile.
+pub(super) fn records_of_each<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    (folder, identity): (&'scope Folder, &'scope age::pq::Identity),
+    parts: impl Iterator<Item = &'scope Part>,
+) -> impl Iterator<Item = impl Iterator<Item = Result<(Id, Record)>>> {
+    let mut opening = parts.map(move |part| scope.spawn(move || records(folder, identity, part)));
+    let mut ahead = VecDeque::from_iter(opening.by_ref().take(PARTS_AHEAD));
+    std::iter::from_fn(move || {
+        ahead.extend(opening.next());
+        Some(ahead.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
+}
+
+/// The same as [`records`], for a part's index.
 pub(super) fn summaries(
     folder: &Folder,
     key: &IndexKey,
