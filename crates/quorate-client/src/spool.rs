@@ -2,11 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::fs::{FallocateFlags, fallocate};
 use zeroize::Zeroizing;
 
 use crate::keys::random_bytes;
@@ -54,6 +56,17 @@ impl Spool {
         self.end += bytes.len() as u64;
         self.file.write_all(&bytes).map_err(|why| in_directory(&self.directory, why))?;
         Ok(Place { offset, length: bytes.len() as u32 })
+    }
+
+    /// How much it holds.
+    pub(crate) fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// Gives back the disk's room for what will not be read again, if the file system can.
+    pub(crate) fn free(&self, Range { start, end }: Range<u64>) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        _ = fallocate(self.file.get_ref(), flags, start, end - start);
     }
 
     /// Makes all that it has been given readable.

@@ -14,6 +14,7 @@ use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use super::increment::Base;
+use super::stretches::Stretches;
 use super::table::{Review, Writer};
 use super::undecided::Undecided;
 use super::views::{Copy, Row};
@@ -47,6 +48,7 @@ struct Batch {
 
 pub(super) struct Gets {
     pub(super) spool: Spool,
+    pub(super) stretches: Stretches,
     pub(super) decisions: Decisions,
     pub(super) undecided: Undecided,
     /// Present if only the changes are copied.
@@ -73,6 +75,7 @@ impl Gets {
     ) -> io::Result<Self> {
         Ok(Self {
             spool: Spool::new(&settings.temp_dir)?,
+            stretches: Stretches::default(),
             decisions: Decisions::default(),
             undecided: Undecided::new(settings.max_ids / 8),
             base,
@@ -213,15 +216,15 @@ impl Gets {
             .is_some_and(|(it, base)| it.rank.ballot < base.floor.of(id));
         match row.copy {
             Copy::Unchanged if is_old => Ok(false),
-            Copy::Wanted if is_old => self.replace(row, read).map(|_| false),
-            _ => self.replace(row, read),
+            Copy::Wanted if is_old => self.replace((id, row), read).map(|_| false),
+            _ => self.replace((id, row), read),
         }
     }
 
     /// The same, even if the result is older than the copy.
     pub(super) fn replace(
         &mut self,
-        row: &mut Row,
+        (id, row): (&Id, &mut Row),
         read: Result<Success, Reason>,
     ) -> io::Result<bool> {
         let noted = read.and_then(|read| {
@@ -243,7 +246,9 @@ impl Gets {
                 Copy::Unreadable
             }
             (Ok(Some((rank, (plaintext, origin)))), _) => {
-                Copy::Write { rank, origin, place: self.spool.push(plaintext.into())? }
+                let place = self.spool.push(plaintext.into())?;
+                self.stretches.note(*id, self.spool.end());
+                Copy::Write { rank, origin, place }
             }
         };
         Ok(true)

@@ -18,6 +18,7 @@ mod lists;
 mod overlay;
 mod record;
 mod rounds;
+mod stretches;
 mod table;
 mod undecided;
 mod views;
@@ -134,6 +135,10 @@ impl Rows {
 
     fn next(&mut self) -> Result<Option<(Id, Copy)>, Error> {
         let next = self.rows.next().transpose().map_err(failed)?;
+        let Gets { stretches, spool, .. } = &mut self.gets;
+        while let Some(stretch) = next.as_ref().and_then(|(id, _)| stretches.take_below(*id)) {
+            spool.free(stretch);
+        }
         Ok(next.map(|(id, row)| (id, row.copy)).inspect(|it| self.last = it.0))
     }
 

@@ -325,7 +325,7 @@ impl<'a> Rounds<'a> {
         let mut corrected = self.table.writer(&self.map)?;
         for (id, read) in older {
             let mut row = self.table.lookup()(id)?;
-            self.gets.replace(&mut row, Ok(read))?;
+            self.gets.replace((&id, &mut row), Ok(read))?;
             corrected.push(id, &row)?;
         }
         self.table.add([corrected])

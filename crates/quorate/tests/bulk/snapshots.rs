@@ -245,3 +245,30 @@ fn a_copy_needs_the_clocks_to_agree_only_if_a_key_has_a_deadline() {
     cluster.client().put_content("brief", content).wait().unwrap();
     fails(quorate(&cluster, cluster.dir.path(), "export -"), "no deadline can be judged");
 }
+
+#[test]
+fn an_export_frees_its_temporary_copy_as_it_writes() {
+    use std::io::Read;
+    use std::os::unix::fs::MetadataExt;
+
+    let (cluster, megabytes) = (TestCluster::start(1), 60);
+    put_all(&cluster.client(), "key", 100 * megabytes, &[b'x'; 10_000]);
+    let scratch = tempfile::tempdir().unwrap();
+    let mut line = command(&cluster, cluster.dir.path(), "export -");
+    line.env("TMPDIR", scratch.path()).stdout(std::process::Stdio::piped());
+    let mut export = super::points::Running(line.spawn().unwrap());
+    let (mut output, mut text) = (export.0.stdout.take().unwrap(), Vec::new());
+    // The export waits for its reader.
+    let mut kept_after = |megabytes: usize| {
+        (&mut output).take(megabytes as u64 * 1_000_000).read_to_end(&mut text).unwrap();
+        let open = fs::read_dir(format!("/proc/{}/fd", export.0.id())).unwrap().flatten();
+        let own =
+            open.filter(|it| fs::read_link(it.path()).is_ok_and(|it| it.starts_with(&scratch)));
+        own.map(|it| fs::metadata(it.path()).unwrap().blocks() * 512).sum::<u64>() / 1_000_000
+    };
+    let (first, last) = (kept_after(1), kept_after(megabytes - 5));
+    assert!(first >= 55 && last <= 25, "{first} MB and then {last}");
+    output.read_to_end(&mut text).unwrap();
+    assert!(export.0.wait().unwrap().success());
+    assert_eq!(text.iter().filter(|it| **it == b'x').count(), megabytes * 1_000_000 + 2);
+}
