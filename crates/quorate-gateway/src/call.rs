@@ -287,6 +287,11 @@ async fn run_quickly(
 /// The result of a run, which a guest's origin is shown before the commit.
 pub(crate) trait Proposed {
     fn replies(&self) -> Vec<Outcome>;
+
+    /// Whether the run has only found what the next needs, so that its attempt need not lock or validate for it.
+    fn withdraws(&self) -> bool {
+        false
+    }
 }
 
 impl Proposed for bool {
@@ -332,11 +337,11 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
         guest.iter().for_each(|guest| guest.begin_run());
         function(context, contents, annotations, written, histories).map(|result| {
             guest.iter().for_each(|guest| guest.end_run(result.replies()));
-            *own.lock().expect("never poisoned") = Some(result);
+            own.lock().expect("never poisoned").insert(result).withdraws()
         })
     };
     let consent = judge.guest().map(Guest::consent);
-    let mut running = pager.transact((max_held, consent), keys, run);
+    let mut running = pager.transact_or_withdraw((max_held, consent), keys, (run, |it| *it));
     let ended = tokio::select! {
         biased;
         ended = &mut running => ended,

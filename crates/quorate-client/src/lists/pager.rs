@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, ready};
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use quorate_commands::{Cell, List, Pages, Value, convert};
 use quorate_engine::client::Cause;
-use quorate_engine::composite::{Commitment, Committed, Consent, Kept, Spawned};
+use quorate_engine::composite::{Commitment, Committed, Consent, DeclaredFn, Kept, Spawned};
 use quorate_protocol::time::{Micros, Now};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -21,8 +21,8 @@ use super::plan::{Changed, Plan, Records};
 use super::turns::{Crowd, Wait};
 use super::{Record, check_head, lock, slots};
 use crate::{
-    Client, Content, Declared, Error, ErrorKind, History, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason,
-    Running, Times, Transaction,
+    Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason, Running,
+    Times, Transaction,
 };
 
 /// The most bytes of pages that one call reads.
@@ -32,6 +32,8 @@ const MAX_HELD: usize = 256 << 20;
 const FEW: usize = 256 << 10;
 
 type Contents<'a> = &'a mut [Option<Content>];
+/// A run's value unless it was put off, and whether it withdraws from its attempt.
+type Ran<T> = (Option<T>, bool);
 
 /// Serves one call whose commands may meet long lists.
 #[derive(Clone)]
@@ -327,21 +329,22 @@ impl Pager {
     /// A gateway that runs another's command needs its `consent`.
     pub fn transact<T: Send + 'static>(
         self,
-        (bytes, consent): (usize, Option<Consent>),
+        terms: (usize, Option<Consent>),
         keys: impl Into<Arc<[Declared]>>,
-        function: impl FnMut(
-            &mut Context,
-            Contents,
-            &mut [Vec<u8>],
-            &mut [bool],
-            &mut [History],
-        ) -> Poll<T>
-        + Send
-        + 'static,
+        function: impl DeclaredFn<T> + Send,
     ) -> Running<Option<Committed<T>>> {
-        let keys = keys.into();
+        self.transact_or_withdraw(terms, keys.into(), (function, |_| false))
+    }
+
+    /// The same, but a run whose value `withdraws` ends the call at once, with nothing applied or validated.
+    pub fn transact_or_withdraw<T: Send + 'static>(
+        self,
+        (bytes, consent): (usize, Option<Consent>),
+        keys: Arc<[Declared]>,
+        (function, withdraws): (impl DeclaredFn<T> + Send, fn(&T) -> bool),
+    ) -> Running<Option<Committed<T>>> {
         self.arrive(keys.iter().filter(|key| key.may_write).map(|key| &*key.name));
-        let call = Arc::new((keys, Mutex::new(function)));
+        let call = Arc::new(Call { keys, function: function.into(), withdraws });
         let (mut running, commitment) = (!self.has_put_off())
             .then(|| self.start((bytes, consent.clone()), call.clone()))
             .unzip();
@@ -350,7 +353,8 @@ impl Pager {
         let task = self.0.client.spawner().clone().spawn(async move {
             loop {
                 if let Some(running) = running {
-                    match running.await.map(|ended| ended.map(Committed::transpose)) {
+                    let counted = |ran: Committed<Ran<T>>| ran.try_map(|it| it.0.ok_or(())).ok();
+                    match running.await.map(|ended| ended.map(counted)) {
                         Err(error) if self.does_without(&error) => {}
                         Ok(Some(None)) => {}
                         ended => return ended.map(Option::flatten),
@@ -368,22 +372,17 @@ impl Pager {
         Running::revocable(task, commitment)
     }
 
-    /// Starts a transaction of the call's keys and the plan's records. Its value is `None` if it was put off.
-    fn start<T: Send + 'static, F>(
+    /// Starts a transaction of the call's keys and the plan's records.
+    fn start<T: Send + 'static>(
         &self,
         (bytes, consent): (usize, Option<Consent>),
-        call: Arc<(Arc<[Declared]>, Mutex<F>)>,
-    ) -> (Spawned<Option<Committed<Option<T>>>>, Commitment)
-    where
-        F: FnMut(&mut Context, Contents, &mut [Vec<u8>], &mut [bool], &mut [History]) -> Poll<T>
-            + Send
-            + 'static,
-    {
+        call: Arc<Call<impl DeclaredFn<T> + Send, T>>,
+    ) -> (Spawned<Option<Committed<Ran<T>>>>, Commitment) {
         let (pager, client, records) =
             (self.clone(), self.client(), lock(&self.0.plan).records(|_| true));
         let declare =
             |&it| Declared { name: client.lists().name(it), may_write: true, required: None };
-        let keys = call.0.iter().cloned().chain(records.iter().map(declare)).collect();
+        let keys = call.keys.iter().cloned().chain(records.iter().map(declare)).collect();
         let spawner = client.spawner().clone().holding_at_most(bytes).needing(consent);
         let terms = spawner
             .writing_at_most(self.0.replaces_update.load(Relaxed).then_some(MAX_VALUE))
@@ -392,9 +391,9 @@ impl Pager {
         client.transact_or_withdraw(
             terms,
             keys,
-            Option::is_none,
+            |(_, withdraws)| *withdraws,
             move |context, contents, annotations, marks, histories| {
-                let ((keys, function), count) = (&*call, call.0.len());
+                let (Call { keys, function, withdraws }, count) = (&*call, call.keys.len());
                 let (own, hidden) = contents.split_at_mut(count);
                 let (annotations, marks) = (&mut annotations[..count], &mut marks[..count]);
                 let before = own.to_vec();
@@ -411,7 +410,8 @@ impl Pager {
                 if counts {
                     hidden.iter_mut().zip(records).for_each(|(content, (_, new))| *content = new);
                 }
-                Poll::Ready(counts.then_some(value))
+                let withdraws = !counts || withdraws(&value);
+                Poll::Ready((counts.then_some(value), withdraws))
             },
         )
     }
@@ -457,6 +457,13 @@ impl Pager {
             }
         }
     }
+}
+
+/// What the tries of a transaction share.
+struct Call<F, T> {
+    keys: Arc<[Declared]>,
+    function: Mutex<F>,
+    withdraws: fn(&T) -> bool,
 }
 
 /// An update that may be put off.

@@ -24,7 +24,7 @@ pub use self::executor::{Budget, Executor, Jobs, Namer, Setup, Spawned, Spawner}
 pub use self::position::ScanPosition;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
 pub use self::transaction::{
-    Commitment, Committed, Consent, Declared, Keep, Kept, MAX_TRANSACTION_BYTES,
+    Commitment, Committed, Consent, Declared, DeclaredFn, Keep, Kept, MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_KEYS, Note, PATIENCE, Provenance, Seen, Transaction,
 };
 pub use self::update::update;

@@ -151,6 +151,10 @@ impl Proposed for Ran {
     fn replies(&self) -> Vec<Outcome> {
         if let Self::Done(reply, _) = self { vec![Ok(Reply::clone(reply))] } else { Vec::new() }
     }
+
+    fn withdraws(&self) -> bool {
+        matches!(self, Self::NeedsKeys(..) | Self::NeedsLocks(_) | Self::NeedsTime)
+    }
 }
 
 fn cause_of(stop: Stop, transaction: &Transaction) -> String {

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::run::{Ran, Scope, Shown};
 use super::runner::Runner;
 use super::threads::Job;
+use super::time::Aim;
 use super::{Form, Scripts};
 use crate::budget::{Account, Budget};
 use crate::clients::tests::of_silent_servers;
@@ -22,6 +23,10 @@ use crate::transaction::Transaction;
 
 /// A runner for the arguments of an `EVAL`.
 fn runner(arguments: &[&'static str], clock: Option<Reading>) -> Runner {
+    Runner::new(job(arguments), clock, None)
+}
+
+fn job(arguments: &[&'static str]) -> Job {
     let (clients, _servers) = of_silent_servers(Role::Writer, 1);
     let room = Account::new(Budget::new(SHARED_BYTES)).reservation();
     let resources = Resources::new(tokio::sync::watch::channel(clients.into()).1, &room);
@@ -33,7 +38,7 @@ fn runner(arguments: &[&'static str], clock: Option<Reading>) -> Runner {
     let (transaction, declared) = (transaction.into(), keys.len());
     let scope =
         Scope { transaction, keys: keys.into(), declared, pages: Default::default(), resources };
-    Runner::new(Job::new(scope, Instant::now() + Duration::from_secs(3600)), clock, None)
+    Job::new(scope, Instant::now() + Duration::from_secs(3600))
 }
 
 #[tokio::test]
@@ -72,5 +77,21 @@ async fn a_script_finds_no_key_alive_whose_deadline_is_before_its_time() {
             Ran::InDoubt(doubted, None) => assert_eq!((doubted, counts), (deadline, false)),
             ran => assert!(counts && matches!(ran, Ran::Done(..)), "{source}"),
         }
+    }
+}
+
+/// The last attempt took 1,000 s, so the next is expected to have its keys as long from now.
+#[tokio::test]
+async fn a_script_that_names_a_key_by_the_time_takes_those_of_the_next_times_if_they_are_few() {
+    let source = "return redis.call('incr', math.floor(redis.call('time')[1] / ARGV[1]))";
+    let now = Now::read().wall;
+    let clock = Reading { times: Times { earlier: now, later: now }, at: Instant::now() };
+    for (window, expected) in [("250", 5..=6), ("1", 1..=1)] {
+        let aim = Some(Aim::at(now - 1000 * SECOND));
+        let mut runner = Runner::new(job(&[source, "0", window]), Some(clock), aim);
+        let shown = || Shown { values: Vec::new(), histories: Vec::new() };
+        let ran = poll_fn(|context| runner.poll(context, shown())).await;
+        let Ran::NeedsKeys(keys, _) = ran else { panic!("it has no key") };
+        assert!(expected.contains(&keys.len()) && keys.iter().all(|it| it.may_write), "{keys:?}");
     }
 }

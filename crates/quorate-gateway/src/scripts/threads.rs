@@ -61,7 +61,12 @@ impl Job {
         AbortOnDropHandle::new(self.runtime.spawn(task))
     }
 
-    fn run_quickly(&self, shown: &Shown, times: impl Fn() -> Option<Times>) -> Option<Ran> {
+    /// `None` if it is too slow for this thread.
+    pub(super) fn run_quickly(
+        &self,
+        shown: &Shown,
+        times: impl Fn() -> Option<Times>,
+    ) -> Option<Ran> {
         let transaction = &self.scope.transaction;
         // A transaction with no script has had its quick run.
         if transaction.scripts().next().is_none()

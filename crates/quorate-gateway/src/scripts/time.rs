@@ -2,14 +2,15 @@
 //!
 //! There is one rule. A run counts only if each key's version was read before the run's time, and is still
 //! there at the write. So a run never goes back to an earlier time. If the present does not serve, it waits
-//! for a later time, and a transaction keeps its keys' turns meanwhile so that no rival spoils that.
+//! for a later time, and a transaction keeps its keys' turns meanwhile so that no rival spoils that. That is the
+//! last resort, so a run that names keys by the time takes those of the times just ahead too.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_client::Error;
+use quorate_client::{Declared, Error};
 use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_engine::composite::PATIENCE;
 use quorate_protocol::time::Micros;
@@ -23,6 +24,9 @@ use crate::resources::Resources;
 
 /// The longest that a run waits for the time of its [`Aim`]. After that its attempt would go on without it.
 const LONGEST_WAIT: Micros = PATIENCE / 2;
+/// For how many times before its [`Aim`] a run also finds the keys, and the most keys that this may add.
+const SAMPLES: Micros = 12;
+const MOST_ADDED: usize = 64;
 
 /// The time for which a transaction's undeclared keys were found. A script may name keys by the time.
 #[derive(Clone, Copy)]
@@ -105,7 +109,12 @@ pub(super) async fn run(
                     ..now
                 })
             }
-            Ran::NeedsKeys(keys, present) => return Ran::NeedsKeys(keys, aimed.or(present)),
+            Ran::NeedsKeys(mut keys, present) => {
+                if let Some(aim) = aimed {
+                    cover(&mut keys, (&job, &shown), reserve(clock, 0), aim);
+                }
+                return Ran::NeedsKeys(keys, aimed.or(present));
+            }
             ran => {
                 if let Some(times) = chosen.filter(|_| aimed.is_some()) {
                     pass(times.later + scripts).await;
@@ -114,6 +123,31 @@ pub(super) async fn run(
                 return ran;
             }
         };
+    }
+}
+
+/// Adds the keys that a run would use between `now` and its aim, if they change seldom enough for a few runs to
+/// find them all. The next attempt can then run at once. One that waits holds up its rivals, whose aims then miss.
+fn cover(keys: &mut Vec<Declared>, (job, shown): (&Job, &Shown), now: Times, aim: Aim) {
+    let (own, mut changes) = (keys.len(), 0);
+    for sample in 0..SAMPLES {
+        let later = now.later + aim.time.saturating_sub(now.later) * sample / SAMPLES;
+        let used = match job.run_quickly(shown, || Some(Times { later, ..now })) {
+            Some(Ran::NeedsKeys(used, _)) => used,
+            Some(_) => job.scope.keys.to_vec(),
+            None => return keys.truncate(own),
+        };
+        let known = keys.len();
+        for key in used {
+            match keys.iter_mut().find(|it| it.name == key.name) {
+                Some(same) => same.may_write |= key.may_write,
+                None => keys.push(key),
+            }
+        }
+        changes += Micros::from(keys.len() > known);
+        if changes == SAMPLES || keys.len() > own + MOST_ADDED {
+            return keys.truncate(own);
+        }
     }
 }
 
