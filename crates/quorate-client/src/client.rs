@@ -82,6 +82,9 @@ pub struct Client {
     longest: Duration,
     /// For each bulk job.
     room: Room,
+    /// See [`Client::uncertified`] and [`Client::expecting`].
+    pub(crate) is_certified: bool,
+    pub(crate) expected: Option<usize>,
 }
 
 struct Shared {
@@ -134,7 +137,14 @@ impl Client {
             link,
             spawner,
         };
-        Ok(Self { shared: Arc::new(shared), timeout, longest, room })
+        Ok(Self {
+            shared: Arc::new(shared),
+            timeout,
+            longest,
+            room,
+            is_certified: true,
+            expected: None,
+        })
     }
 
     /// A client like it, with a thread and sessions of its own.
@@ -148,7 +158,22 @@ impl Client {
     /// A clone whose operations have another timeout, which holds even for an update in a line.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: self.shared.clone(), timeout, longest: timeout, room: self.room }
+        Self { timeout, longest: timeout, ..self.clone() }
+    }
+
+    /// The same, whose declared transactions give no certificates.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn uncertified(self) -> Self {
+        Self { is_certified: false, ..self }
+    }
+
+    /// The same, whose declared transactions and snapshots expect so many `bytes` in each key, and so need no
+    /// round to learn that.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn expecting(self, bytes: Option<usize>) -> Self {
+        Self { expected: bytes, ..self }
     }
 
     /// A clone with the timeout of its options, for work that outlasts a call.

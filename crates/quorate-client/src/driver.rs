@@ -156,7 +156,8 @@ impl Driver {
         executor.run(now, |token, id, operation, by| {
             machine.submit_patiently(now, token, id, operation, by);
         });
-        machine.poll(now, outputs);
+        executor.woken(|id| machine.wake(id));
+        machine.poll_with(now, outputs, executor);
         executor.sift(outputs, |certificate| {
             log.iter_mut().for_each(|log| log.add(now.steady, certificate, machine.map()));
         });

@@ -206,6 +206,7 @@ impl Client {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
+        let spawner = spawner.certified(self.is_certified).expecting(self.expected);
         spawner.transact_or_withdraw(self.deadline(), keys.collect(), (function, withdraws))
     }
 

@@ -54,7 +54,7 @@ impl Key {
         let content = Some(Content { deadline, ..Content::string("value") });
         let version = Version::missing(Default::default()).changed(self.origin, content.into());
         let body = Body::Plain(Version { is_deadline_shared, ..version });
-        let plaintext = Plaintext { space: Space::User, name: "k".into(), body };
+        let plaintext = Plaintext { space: Space::User, name: "k", body };
         self.plaintext = Some(plaintext.encode(self.origin).into());
     }
 
@@ -67,7 +67,12 @@ impl Key {
         life(self.version()?.content)
     }
 
-    fn run(&mut self, operation: Operation, times: Times) -> Success {
+    fn run(
+        &mut self,
+        (executor, token): (&mut Executor, Token),
+        operation: Operation,
+        times: Times,
+    ) -> Success {
         let (origin, watermark, times) = (self.origin, Ballot::ZERO, Some(times));
         let missing_under = self.plaintext.is_none().then(Default::default);
         let rank = Rank { ballot: origin, ..Rank::ABSENT };
@@ -97,7 +102,7 @@ impl Key {
             };
             let found = &self.plaintext.clone().map_or(Found::Absent, Found::Plaintext);
             let turn = Turn { parent, found, origin, is_merged: false, times, is_full: false };
-            if let Decision::Write(new) = write.decide(&mut (), 0, &turn) {
+            if let Decision::Write(new) = write.decide(executor, token, &turn) {
                 let plaintext = Some(new.plaintext.clone());
                 *self =
                     Self { plaintext, origin: ballot, is_undecided: false, last_write: Some(new) };
@@ -109,8 +114,9 @@ impl Key {
     /// Makes the first try at an update, when all clocks show `time`.
     fn try_update(&mut self, update: Update, time: Micros) -> Option<Replacement> {
         let now = Now { steady: time, wall: time };
-        let operation = executor(true).begin(now, 0, ID, update.into(), &(DAY..=DAY));
-        self.run(operation, Times { earlier: time, later: time });
+        let mut executor = executor(true);
+        let operation = executor.begin(now, 0, ID, update.into(), &(DAY..=DAY));
+        self.run((&mut executor, 0), operation, Times { earlier: time, later: time });
         self.last_write.take()
     }
 }
@@ -162,7 +168,11 @@ fn run(seed: u64) -> usize {
                     started.swap_remove(rng.random_range(0..started.len()));
                 let (before, earlier) = (key.life(), time - rng.random_range(0..=CLOCK_TOLERANCE));
                 let lacks_times = matches!(operation, Operation::Get) && rng.random_bool(0.5);
-                let mut success = key.run(operation, Times { earlier, later: time });
+                let mut success = key.run(
+                    (&mut executors[client], token),
+                    operation,
+                    Times { earlier, later: time },
+                );
                 success.times.take_if(|_| lacks_times);
                 if let (Some(deadline), None) = (before, key.life()) {
                     assert!(deadline <= time, "seed {seed}: a live value was deleted");
@@ -210,7 +220,8 @@ fn an_update_decides_a_parent_that_has_a_deadline_and_keeps_its_patience_in_line
     let operation = executor.begin(now, 0, ID, delete.into(), &deadlines);
     executor.run(now, |_, _, _, _| {});
 
-    let success = key.run(operation, Times { earlier: now.wall, later: now.wall });
+    let success =
+        key.run((&mut executor, 0), operation, Times { earlier: now.wall, later: now.wall });
     assert!(!key.is_undecided && key.life().is_some());
     executor.sift(&mut vec![Output::Done(0, Ok(success))], |_| ());
     let mut started = Vec::new();

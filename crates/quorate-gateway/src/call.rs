@@ -352,7 +352,7 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     };
     match ended {
         Ok(None) => return Ok(None),
-        Ok(Some(committed)) if committed.certificates.is_empty() => {}
+        Ok(Some(committed)) if !committed.has_written => {}
         Ok(Some(_)) => judge.guest().iter().for_each(|guest| guest.note_commit()),
         Err(error) => {
             let caller = judge.caller().filter(|_| must_resolve || judge.is_recalled());

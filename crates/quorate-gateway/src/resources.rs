@@ -33,6 +33,6 @@ impl Resources {
     }
 
     pub(crate) fn client_until(&self, deadline: Instant) -> Client {
-        self.clients.borrow().all[0].with_timeout(deadline - Instant::now())
+        self.clients.borrow().all[0].with_timeout(deadline - Instant::now()).uncertified()
     }
 }

@@ -4,10 +4,13 @@
 //! it in order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
 
-use futures_channel::oneshot;
+use slab::Slab;
 
-use crate::client::{Cause, Failure, Operation, Success};
+use super::turn::Exchange;
+use crate::client::{Cause, Decision, Failure, Operation, Success, Turn};
 use quorate_protocol::map::{GroupId, Layout};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
@@ -19,7 +22,49 @@ const FIRST_GUESS: usize = 64 << 10;
 
 pub(super) type Ended = Result<Success, Failure>;
 
+/// A write's function that stays on the executor's thread.
+pub(super) trait Decide {
+    fn decide(self: Rc<Self>, turn: &Turn) -> Decision;
+}
+
+/// Who decides what a hosted write writes.
+#[allow(clippy::large_enum_variant, reason = "most are turns, which would each need a box")]
+pub(super) enum Decider {
+    None,
+    Function(Rc<dyn Decide>),
+    /// The task that has started it.
+    Task(Exchange),
+}
+
+/// An operation, from its start until it has ended and its task has left it.
+pub(super) struct Slot {
+    pub(super) decider: Decider,
+    pub(super) waker: Option<Waker>,
+    pub(super) is_left: bool,
+    has_ended: bool,
+    permit: Option<Permit>,
+    result: Option<Ended>,
+}
+
+impl Slot {
+    pub(super) fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// Gives its result, once.
+    pub(super) fn poll(&mut self, context: &Context) -> Poll<Ended> {
+        if self.result.is_none()
+            && !self.waker.as_ref().is_some_and(|it| it.will_wake(context.waker()))
+        {
+            self.waker = Some(context.waker().clone());
+        }
+        self.result.take().map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+/// An operation that has yet to reach the client.
 pub(super) struct Call {
+    pub(super) slot: usize,
     pub(super) id: Id,
     pub(super) operation: Operation,
     pub(super) deadline: Micros,
@@ -27,12 +72,11 @@ pub(super) struct Call {
     pub(super) latest: Micros,
     /// Whether it is [admitted](Operation::Admitted) once it has a place here.
     pub(super) is_admitted: bool,
-    pub(super) caller: oneshot::Sender<Ended>,
 }
 
 /// A call's place in the window.
 #[derive(Clone, Copy)]
-pub(super) struct Permit {
+struct Permit {
     group: GroupId,
     /// Whether the size of what it finds says anything of applications' values.
     is_sample: bool,
@@ -48,6 +92,9 @@ struct Lane {
 }
 
 pub(super) struct Calls {
+    pub(super) slots: Slab<Slot>,
+    /// The keys whose pending writes have an answer.
+    pub(super) woken: Vec<Id>,
     /// Without one, all keys count as being in one group.
     layout: Option<Layout>,
     operations: usize,
@@ -61,9 +108,9 @@ pub(super) struct Calls {
 
 impl Calls {
     pub(super) fn new() -> Self {
-        let (layout, value_bytes, lanes, passing) = Default::default();
+        let (slots, woken, layout, value_bytes, lanes, passing) = Default::default();
         let (operations, next_deadline) = (usize::MAX, Micros::MAX);
-        Self { layout, operations, value_bytes, lanes, passing, next_deadline }
+        Self { slots, woken, layout, operations, value_bytes, lanes, passing, next_deadline }
     }
 
     pub(super) fn set_layout(&mut self, layout: &Layout) {
@@ -103,6 +150,19 @@ impl Calls {
         self.operations.max(1).saturating_sub(running)
     }
 
+    /// Gives the slot for a call that is about to be [pushed](Self::push).
+    pub(super) fn open(&mut self, decider: Decider) -> usize {
+        let (waker, is_left, has_ended, permit, result) = Default::default();
+        self.slots.insert(Slot { decider, waker, is_left, has_ended, permit, result })
+    }
+
+    /// Nobody waits for the slot's result any longer.
+    pub(super) fn leave(&mut self, slot: usize) -> Option<Slot> {
+        let own = &mut self.slots[slot];
+        (own.is_left, own.waker) = (true, None);
+        own.has_ended.then(|| self.slots.remove(slot))
+    }
+
     pub(super) fn push(&mut self, mut call: Call) {
         let lane = self.lanes.entry(self.group_of(&call.id)).or_default();
         let queue = match &call.operation {
@@ -119,60 +179,80 @@ impl Calls {
         queue.push_back(call);
     }
 
-    /// Gives the calls that may begin, each with its place if it takes one. It fails those that are
-    /// still held at their deadlines.
-    pub(super) fn take(&mut self, now: Micros) -> Vec<(Call, Option<Permit>)> {
-        let mut calls = Vec::from_iter(self.passing.drain(..).map(|call| (call, None)));
+    /// Passes on the calls that may begin.
+    pub(super) fn take(&mut self, mut submit: impl FnMut(Call)) {
+        self.passing.drain(..).for_each(&mut submit);
         let (share, mut room) = (self.share(), self.room());
         for (&group, lane) in &mut self.lanes {
             while lane.running < share
                 && room > 0
                 && let Some(mut call) = lane.urgent.pop_front().or_else(|| lane.held.pop_front())
             {
-                if !matches!(call.operation, Operation::Get) || !call.caller.is_canceled() {
-                    (lane.running, room) = (lane.running + 1, room - 1);
-                    let is_sample = !matches!(call.operation, Operation::Admitted(_));
-                    if call.is_admitted && is_sample {
-                        call.operation = Operation::Admitted(Box::new(call.operation));
-                    }
-                    calls.push((call, Some(Permit { group, is_sample })));
+                if matches!(call.operation, Operation::Get) && self.slots[call.slot].is_left {
+                    self.slots.remove(call.slot);
+                    continue;
                 }
+                (lane.running, room) = (lane.running + 1, room - 1);
+                let is_sample = !matches!(call.operation, Operation::Admitted(_));
+                if call.is_admitted && is_sample {
+                    call.operation = Operation::Admitted(Box::new(call.operation));
+                }
+                self.slots[call.slot].permit = Some(Permit { group, is_sample });
+                submit(call);
             }
         }
-        if self.next_deadline <= now || self.is_empty() {
-            self.fail_overdue(now);
+        if self.is_empty() {
+            self.next_deadline = Micros::MAX;
         }
-        calls
     }
 
-    fn fail_overdue(&mut self, now: Micros) {
+    /// Takes out the calls that are still held at their deadlines, and gives each one's slot and failure.
+    pub(super) fn overdue(&mut self, now: Micros) -> Vec<(usize, Failure)> {
+        let mut overdue = Vec::new();
+        if now < self.next_deadline {
+            return overdue;
+        }
         self.next_deadline = Micros::MAX;
         for (&group, lane) in &mut self.lanes {
             for queue in [&mut lane.urgent, &mut lane.held] {
-                for call in std::mem::take(queue) {
+                queue.retain(|call| {
                     if now < call.deadline {
                         self.next_deadline = self.next_deadline.min(call.deadline);
-                        queue.push_back(call);
                     } else {
                         let cause = Cause::Deadline { group, unanswered: Vec::new() };
-                        _ = call.caller.send(Err(Failure { outcome_unknown: false, cause }));
+                        overdue.push((call.slot, Failure { outcome_unknown: false, cause }));
                     }
-                }
+                    now < call.deadline
+                });
             }
         }
+        overdue
     }
 
-    /// Frees the place of a call that has ended.
-    pub(super) fn ended(&mut self, permit: Permit, result: &Ended) {
-        self.lanes.entry(permit.group).or_default().running -= 1;
-        if let (Ok(success), true) = (result, permit.is_sample) {
-            let mean = self.value_bytes.map(|mean| (7 * mean + success.bytes_read()) / 8);
-            self.value_bytes = mean.or(Some(success.bytes_read()));
+    /// Frees the place of a call that has ended, and wakes its task. A slot that has been left is given back,
+    /// since dropping its function may leave other calls.
+    pub(super) fn end(&mut self, slot: usize, result: Ended) -> Option<Slot> {
+        let own = &mut self.slots[slot];
+        if let Some(permit) = own.permit {
+            self.lanes.entry(permit.group).or_default().running -= 1;
+            if let (Ok(success), true) = (&result, permit.is_sample) {
+                let mean = self.value_bytes.map(|mean| (7 * mean + success.bytes_read()) / 8);
+                self.value_bytes = mean.or(Some(success.bytes_read()));
+            }
         }
+        if own.is_left {
+            return Some(self.slots.remove(slot));
+        }
+        (own.has_ended, own.result) = (true, Some(result));
+        own.waker.iter().for_each(Waker::wake_by_ref);
+        None
     }
 
     /// When [`Calls::take`] has something to do.
     pub(super) fn next_wake(&self) -> Option<Micros> {
+        if !self.woken.is_empty() || !self.passing.is_empty() {
+            return Some(0);
+        }
         let (share, mut waiting) = (self.share(), self.waiting().peekable());
         waiting.peek()?;
         let may_begin = self.room() > 0 && waiting.any(|lane| lane.running < share);

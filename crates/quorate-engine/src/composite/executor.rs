@@ -13,18 +13,18 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
 
 use futures_channel::{mpsc, oneshot};
-use futures_util::future::{Either, LocalBoxFuture, select};
+use futures_util::future::{Either, LocalBoxFuture, select, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
-use super::call::{Answer, Call};
-use super::calls::{self, Calls, Ended, Permit};
+use super::call::{Answer, Call, Name};
+use super::calls::{self, Calls, Decide, Decider, Ended, Slot};
 use super::read;
-use super::transaction::{Consent, Transactions};
+use super::transaction::{Consent, MAX_TRANSACTION_BYTES, Transactions};
 use super::write::Writer;
-use crate::client::{Cause, Operation, Output, Success, Token};
+use crate::client::{Cause, Decision, Host, Operation, Output, Success, Token, Turn};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use quorate_protocol::certificate::Certificate;
@@ -36,6 +36,9 @@ use quorate_protocol::wire::Request;
 
 /// Set in the tokens of the tasks' own operations. A driver's tokens must have it clear.
 const OWN: Token = 1 << 31;
+/// So many futures are all polled whenever one is woken. With more, `try_join_all` would report no error
+/// before the earlier ones had ended.
+const FEW_FUTURES: usize = 16;
 
 /// Gives the id of a name in a space.
 pub type Namer = Arc<dyn Fn(Space, &[u8]) -> Id + Send + Sync>;
@@ -67,11 +70,40 @@ pub struct Setup {
 pub struct Spawner {
     jobs: mpsc::UnboundedSender<Job>,
     budget: Option<Budget>,
-    max_held: usize,
-    max_written: Option<usize>,
     pub(super) consent: Option<Consent>,
-    has_priority: bool,
-    is_divisible: bool,
+    terms: Terms,
+}
+
+/// What a caller asks of its transactions and snapshots.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// How many bytes their keys may hold.
+    pub(super) max_held: usize,
+    /// How many bytes each key is likely to hold, if the caller knows.
+    pub(super) expected: Option<usize>,
+    /// The most bytes of values that they may write.
+    pub(super) max_written: usize,
+    /// Whether they pass those that wait.
+    pub(super) has_priority: bool,
+    /// Whether the caller has merged its commands into them, and tries fewer after a refusal.
+    pub(super) is_divisible: bool,
+    pub(super) wants_certificates: bool,
+    /// Whether their functions run before any other has written, so that each key has a public version.
+    pub(super) goes_first: bool,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        Self {
+            max_held: usize::MAX,
+            expected: None,
+            max_written: MAX_TRANSACTION_BYTES,
+            has_priority: false,
+            is_divisible: false,
+            wants_certificates: true,
+            goes_first: false,
+        }
+    }
 }
 
 /// The tasks that a [`Spawner`] has sent.
@@ -82,15 +114,7 @@ impl Spawner {
     pub fn new() -> (Self, Jobs) {
         let (sender, receiver) = mpsc::unbounded();
         (
-            Self {
-                jobs: sender,
-                budget: None,
-                max_held: usize::MAX,
-                max_written: None,
-                consent: None,
-                has_priority: false,
-                is_divisible: false,
-            },
+            Self { jobs: sender, budget: None, consent: None, terms: Terms::default() },
             Jobs(receiver),
         )
     }
@@ -104,13 +128,27 @@ impl Spawner {
     /// The same, whose transactions and snapshots fail if their keys hold more than `bytes` together.
     #[must_use]
     pub fn holding_at_most(self, bytes: usize) -> Self {
-        Self { max_held: bytes, ..self }
+        Self { terms: Terms { max_held: bytes, ..self.terms }, ..self }
+    }
+
+    /// The same, whose keys are likely to hold so many `bytes` each. That spares the round in which many keys'
+    /// sizes are learned from a few.
+    #[must_use]
+    pub fn expecting(self, bytes: Option<usize>) -> Self {
+        Self { terms: Terms { expected: bytes, ..self.terms }, ..self }
+    }
+
+    /// The same, whose transactions give certificates only if those `are_wanted`.
+    #[must_use]
+    pub fn certified(self, are_wanted: bool) -> Self {
+        Self { terms: Terms { wants_certificates: are_wanted, ..self.terms }, ..self }
     }
 
     /// The same, whose declared transactions may write so many `bytes`, in place of the usual limit.
     #[must_use]
     pub fn writing_at_most(self, bytes: Option<usize>) -> Self {
-        Self { max_written: bytes, ..self }
+        let max_written = bytes.unwrap_or(MAX_TRANSACTION_BYTES);
+        Self { terms: Terms { max_written, ..self.terms }, ..self }
     }
 
     /// The same, whose declared transactions write only with `consent`, if that is given.
@@ -123,14 +161,14 @@ impl Spawner {
     /// which the others can't go on.
     #[must_use]
     pub fn with_priority(self, have_priority: bool) -> Self {
-        Self { has_priority: have_priority, ..self }
+        Self { terms: Terms { has_priority: have_priority, ..self.terms }, ..self }
     }
 
     /// The same, whose transactions hear of a refusal at once if they `are_divisible`, since their callers need
     /// the time to try smaller ones.
     #[must_use]
     pub fn divisible(self, are_divisible: bool) -> Self {
-        Self { is_divisible: are_divisible, ..self }
+        Self { terms: Terms { is_divisible: are_divisible, ..self.terms }, ..self }
     }
 
     /// Waits for `room`, and fails as overloaded at `deadline`.
@@ -150,17 +188,17 @@ impl Spawner {
     /// Starts a transaction whose arguments have `bytes`, if the budget has room for one on `name`.
     pub(super) fn run_charged<T: Send + 'static, F: Future<Output = Result<T, Error>> + 'static>(
         &self,
-        (deadline, name, bytes): (Micros, Vec<u8>, usize),
+        (deadline, name, bytes): (Micros, Name, usize),
         task: impl FnOnce(Handle) -> F + Send + 'static,
     ) -> Spawned<T> {
         let charge =
             self.budget.as_ref().map(|budget| budget(&name, bytes).ok_or(Cause::Overloaded));
-        let charge = charge.transpose();
-        let task = charge.is_ok().then_some(task);
-        self.run((deadline, Error::OutcomeUnknown), async move |handle| {
-            let _charge = charge?;
-            task.expect("it has been charged for")(handle).await
-        })
+        match charge.transpose() {
+            Ok(charge) => self.run((deadline, Error::OutcomeUnknown), |handle| {
+                task(handle).inspect(|_| drop(charge))
+            }),
+            Err(cause) => self.run((deadline, Error::NotApplied), async |_| Err(cause.into())),
+        }
     }
 
     /// Runs a future that makes calls of its own, whether or not its result is awaited.
@@ -178,16 +216,9 @@ impl Spawner {
         (deadline, stopped): (Micros, fn(Reason) -> Error),
         task: impl FnOnce(Handle) -> F + Send + 'static,
     ) -> Spawned<T> {
-        let ((sender, receiver), &Self { max_held, max_written, has_priority, is_divisible, .. }) =
-            (oneshot::channel(), self);
+        let ((sender, receiver), terms) = (oneshot::channel(), self.terms);
         let sent = self.jobs.unbounded_send(Box::new(move |handle| {
-            let own = Handle {
-                max_held,
-                max_written,
-                has_priority,
-                is_divisible,
-                ..handle.until(deadline)
-            };
+            let own = Handle { terms, ..handle.until(deadline) };
             handle.spawn(task(own).map(|result| _ = sender.send(result)));
         }));
         Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
@@ -224,11 +255,10 @@ impl Wake for Signal {
     }
 }
 
-/// Who waits for an operation's result.
+/// What becomes of the result of a driver's call.
 enum Waiter {
-    Task(oneshot::Sender<Ended>, Option<Permit>),
     Get(Id, Timing),
-    Update(Writer),
+    Update(Rc<Writer>),
     Plain,
 }
 
@@ -252,12 +282,9 @@ impl Timing {
 pub struct Executor {
     handle: Handle,
     jobs: Jobs,
-    /// The updates that have met an intent.
-    blocked: mpsc::UnboundedReceiver<Writer>,
     tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
     waiters: SerialTable<Waiter>,
     calls_made: u32,
-    signal: Arc<Signal>,
 }
 
 struct Shared {
@@ -269,7 +296,7 @@ struct Shared {
     /// What the tasks have asked for since the executor last looked.
     spawned: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
     calls: RefCell<Calls>,
-    blocked: mpsc::UnboundedSender<Writer>,
+    signal: Arc<Signal>,
     answers: RefCell<Vec<(Token, Result<Answer, Error>)>>,
     /// By their times, and then by the order in which they were made.
     timers: RefCell<BTreeMap<(Micros, u64), Waker>>,
@@ -281,7 +308,6 @@ impl Executor {
     pub fn new(Setup { namer, may_write, seed, patience, notify, jobs }: Setup) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (now, spawned, answers, timers, timers_made) = Default::default();
-        let (sender, blocked) = mpsc::unbounded();
         let shared = Rc::new(Shared {
             namer,
             may_write,
@@ -290,28 +316,19 @@ impl Executor {
             rng: RefCell::new(rng),
             spawned,
             calls: RefCell::new(Calls::new()),
-            blocked: sender,
+            signal: Arc::new(Signal { is_woken: true.into(), is_polling: false.into(), notify }),
             answers,
             timers,
             timers_made,
         });
+        let handle =
+            Handle { shared, deadline: 0, latest: 0, terms: Terms::default(), is_admitted: false };
         Self {
-            handle: Handle {
-                shared,
-                deadline: 0,
-                latest: 0,
-                max_held: usize::MAX,
-                max_written: None,
-                is_admitted: false,
-                has_priority: false,
-                is_divisible: false,
-            },
+            handle,
             jobs,
-            blocked,
             tasks: FuturesUnordered::new(),
             waiters: SerialTable::default(),
             calls_made: 0,
-            signal: Arc::new(Signal { is_woken: true.into(), is_polling: false.into(), notify }),
         }
     }
 
@@ -348,22 +365,31 @@ impl Executor {
     }
 
     /// Runs the tasks, and passes `submit` the operations that they start, each with its deadlines. Call
-    /// it before each poll of the client.
+    /// it before each poll of the client, which must have it as its [`Host`], and then pass on the keys that are
+    /// [woken](Self::woken).
     pub fn run(
         &mut self,
         now: Now,
         mut submit: impl FnMut(Token, Id, Operation, RangeInclusive<Micros>),
     ) {
-        self.signal.is_polling.store(true, SeqCst);
+        self.handle.shared.signal.is_polling.store(true, SeqCst);
         self.handle.shared.now.set(now);
         self.run_tasks();
-        let calls = self.handle.shared.calls.borrow_mut().take(now.steady);
-        for (calls::Call { id, operation, deadline, latest, caller, .. }, permit) in calls {
-            self.calls_made = self.calls_made.wrapping_add(1);
-            let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
-            self.waiters.insert(token, Waiter::Task(caller, permit));
-            submit(token, id, operation, deadline..=latest);
-        }
+        let shared = &self.handle.shared;
+        shared.calls.borrow_mut().take(
+            |calls::Call { slot, id, operation, deadline, latest, .. }| {
+                self.calls_made = self.calls_made.wrapping_add(1);
+                let token = Token::from(self.calls_made) << 32 | OWN | slot as Token;
+                submit(token, id, operation, deadline..=latest);
+            },
+        );
+        let overdue = shared.calls.borrow_mut().overdue(now.steady);
+        overdue.into_iter().for_each(|(slot, failure)| shared.end(slot, Err(failure)));
+    }
+
+    /// Passes `wake` the keys whose pending functions the client must call again.
+    pub fn woken(&mut self, wake: impl FnMut(Id)) {
+        self.handle.shared.calls.borrow_mut().woken.drain(..).for_each(wake);
     }
 
     /// Takes the results of its calls and tasks out of the client's outputs. `saved` is shown their
@@ -384,22 +410,24 @@ impl Executor {
                 _ => {}
             }
             let Output::Done(token, result) = output else { return true };
-            let Some(waiter) = self.waiters.remove(token) else { return true };
+            let (slot, waiter) = (own_slot(*token), self.waiters.remove(token));
+            if slot.is_none() && waiter.is_none() {
+                return true;
+            }
             result.iter().flat_map(|success| success.certificate.as_deref()).for_each(&mut saved);
-            self.end(*token, waiter, std::mem::replace(result, Ok(Success::default())));
+            let result = std::mem::replace(result, Ok(Success::default()));
+            match waiter {
+                Some(waiter) => self.end(*token, waiter, result),
+                None => self.handle.shared.end(slot.expect("it is the one or the other"), result),
+            }
             false
         });
-        self.signal.is_polling.store(false, SeqCst);
+        self.handle.shared.signal.is_polling.store(false, SeqCst);
     }
 
     fn end(&mut self, token: Token, waiter: Waiter, ended: Ended) {
         let Handle { shared, .. } = &self.handle;
         let answer = match waiter {
-            Waiter::Task(sender, permit) => {
-                permit.into_iter().for_each(|it| shared.calls.borrow_mut().ended(it, &ended));
-                _ = sender.send(ended);
-                return;
-            }
             Waiter::Get(id, timing) => match ended.map(read::conclude) {
                 Ok(Ok(answer)) => answer,
                 Ok(Err(first)) => {
@@ -410,7 +438,7 @@ impl Executor {
             },
             Waiter::Update(writer) => match writer.conclude(ended) {
                 Some(answer) => answer,
-                None => return self.go_on(token, writer.go_on(self.handle.clone())),
+                None => return self.go_on(token, writer.go_on()),
             },
             Waiter::Plain => ended.map(Answer::from).map_err(Error::from),
         };
@@ -421,7 +449,6 @@ impl Executor {
         let shared = self.handle.shared.clone();
         self.handle
             .spawn(call.map(move |answer| shared.answers.borrow_mut().push((token, answer))));
-        self.signal.is_woken.store(true, SeqCst);
     }
 
     /// The calls that have ended since it was last asked.
@@ -436,23 +463,21 @@ impl Executor {
         {
             timer.remove().wake();
         }
-        if !self.signal.is_woken.swap(false, SeqCst) {
+        if !shared.signal.is_woken.swap(false, SeqCst) && shared.spawned.borrow().is_empty() {
             return;
         }
-        let waker = Waker::from(self.signal.clone());
+        let waker = Waker::from(shared.signal.clone());
         let context = &mut Context::from_waker(&waker);
-        while let Poll::Ready(Some(writer)) = self.blocked.poll_next_unpin(context) {
-            self.handle.spawn(writer.unblock(self.handle.clone()));
-        }
         // The set stops after any two tasks that wake themselves, as each wait for several calls does once.
         for polls in 0.. {
             // A task may have sent one.
             while let Poll::Ready(Some(job)) = self.jobs.0.poll_next_unpin(context) {
                 job(&self.handle);
             }
-            self.tasks.extend(shared.spawned.take());
+            self.tasks.extend(shared.spawned.borrow_mut().drain(..));
             while let Poll::Ready(Some(())) = self.tasks.poll_next_unpin(context) {}
-            let is_woken = polls < self.tasks.len() && self.signal.is_woken.swap(false, SeqCst);
+            let is_woken =
+                polls < self.tasks.len() && self.handle.shared.signal.is_woken.swap(false, SeqCst);
             if !is_woken && shared.spawned.borrow().is_empty() {
                 return;
             }
@@ -461,24 +486,63 @@ impl Executor {
 
     /// When to poll for the tasks' sake, on the steady clock. The client has a time of its own.
     pub fn next_wake(&self) -> Option<Micros> {
-        let Shared { timers, calls, .. } = &*self.handle.shared;
+        let Shared { timers, calls, spawned, signal, .. } = &*self.handle.shared;
         let timer = timers.borrow().first_key_value().map(|(key, _)| key.0);
-        let woken = self.signal.is_woken.load(SeqCst).then_some(0);
+        let woken = (signal.is_woken.load(SeqCst) || !spawned.borrow().is_empty()).then_some(0);
         [woken, timer, calls.borrow().next_wake()].into_iter().flatten().min()
     }
 
     /// Whether every task has ended.
     pub fn is_idle(&self) -> bool {
-        self.tasks.is_empty()
-            && self.handle.shared.calls.borrow().is_empty()
-            && !self.signal.is_woken.load(SeqCst)
+        self.tasks.is_empty() && self.next_wake().is_none()
+    }
+}
+
+/// The slot of an operation that a task has started.
+fn own_slot(token: Token) -> Option<usize> {
+    (token & OWN != 0).then_some((token & (OWN - 1)) as usize)
+}
+
+impl Shared {
+    fn end(&self, slot: usize, result: Ended) {
+        let left = self.calls.borrow_mut().end(slot, result);
+        drop(left);
+    }
+}
+
+impl Host for Executor {
+    fn decide(&mut self, token: Token, turn: &Turn) -> Decision {
+        let function: Rc<dyn Decide> = match own_slot(token) {
+            None => match &self.waiters[&token] {
+                Waiter::Update(writer) => writer.clone(),
+                _ => unreachable!("no other call is hosted"),
+            },
+            Some(slot) => {
+                let Slot { decider, is_left, waker, .. } =
+                    &mut self.handle.shared.calls.borrow_mut().slots[slot];
+                match decider {
+                    Decider::Task(exchange) => {
+                        return exchange.decide(turn, *is_left, waker.as_ref());
+                    }
+                    Decider::Function(function) => function.clone(),
+                    Decider::None => unreachable!("it is not hosted"),
+                }
+            }
+        };
+        function.decide(turn)
     }
 }
 
 impl Drop for Executor {
     fn drop(&mut self) {
-        // These tasks hold handles, and so would keep themselves alive.
-        drop(self.handle.shared.spawned.take());
+        // These hold handles, and so would keep themselves alive.
+        let Shared { spawned, calls, .. } = &*self.handle.shared;
+        self.tasks.clear();
+        drop(spawned.take());
+        let decider =
+            |(_, slot): (_, &mut Slot)| std::mem::replace(&mut slot.decider, Decider::None);
+        let deciders = Vec::from_iter(calls.borrow_mut().slots.iter_mut().map(decider));
+        drop(deciders);
     }
 }
 
@@ -488,15 +552,8 @@ pub(super) struct Handle {
     shared: Rc<Shared>,
     pub(super) deadline: Micros,
     latest: Micros,
-    /// How many bytes the keys of its transaction or snapshot may hold.
-    pub(super) max_held: usize,
-    /// Replaces the usual limit on what its declared transaction writes.
-    pub(super) max_written: Option<usize>,
+    pub(super) terms: Terms,
     is_admitted: bool,
-    /// Whether its transaction passes those that wait.
-    pub(super) has_priority: bool,
-    /// Whether its caller tries a smaller transaction after a refusal.
-    pub(super) is_divisible: bool,
 }
 
 impl Handle {
@@ -510,8 +567,8 @@ impl Handle {
         Self { is_admitted: are_admitted, ..self.clone() }
     }
 
-    pub(super) fn without_priority(self) -> Self {
-        Self { has_priority: false, ..self }
+    pub(super) fn on(&self, terms: Terms) -> Self {
+        Self { terms, ..self.clone() }
     }
 
     /// The same, for updates that may wait until `latest` in a line that moves.
@@ -521,21 +578,22 @@ impl Handle {
 
     /// Starts an operation on the record as it is, once the window has room. Dropping the future
     /// cancels no write.
-    pub(super) fn start(
-        &self,
-        id: Id,
-        operation: Operation,
-    ) -> impl Future<Output = Result<Success, Error>> + use<> {
-        let (caller, receiver) = oneshot::channel();
-        self.shared.calls.borrow_mut().push(calls::Call {
-            id,
-            operation,
-            deadline: self.deadline,
-            latest: self.latest,
-            is_admitted: self.is_admitted,
-            caller,
-        });
-        receiver.map(|ended| Ok(ended.expect("the executor outlives its tasks")?))
+    pub(super) fn start(&self, id: Id, operation: Operation) -> Started {
+        self.host(id, operation, Decider::None)
+    }
+
+    /// The same, for a [hosted](crate::client::Write::hosted) write.
+    pub(super) fn host(&self, id: Id, operation: Operation, decider: Decider) -> Started {
+        let (&Self { deadline, latest, is_admitted, .. }, mut calls) =
+            (self, self.shared.calls.borrow_mut());
+        let slot = calls.open(decider);
+        calls.push(calls::Call { slot, id, operation, deadline, latest, is_admitted });
+        Started { shared: self.shared.clone(), slot }
+    }
+
+    /// Has the client call again the function for which the key's writes wait.
+    pub(super) fn wake(&self, id: Id) {
+        self.shared.calls.borrow_mut().woken.push(id);
     }
 
     pub(super) fn spawn(&self, task: impl Future<Output = ()> + 'static) {
@@ -545,7 +603,7 @@ impl Handle {
     /// Waits until this time on the steady clock.
     pub(super) fn sleep_until(&self, time: Micros) -> Sleep {
         let number = self.shared.timers_made.replace(self.shared.timers_made.get() + 1);
-        Sleep { shared: self.shared.clone(), key: (time, number) }
+        Sleep { shared: self.shared.clone(), key: (time, number), waker: None }
     }
 
     /// Waits before another try at a key that a transaction holds, unless the deadline comes first.
@@ -579,11 +637,6 @@ impl Handle {
         self.shared.calls.borrow().is_congested(id, more)
     }
 
-    /// Where an update that meets an intent says so.
-    pub(super) fn blocked(&self) -> mpsc::UnboundedSender<Writer> {
-        self.shared.blocked.clone()
-    }
-
     pub(super) fn may_write(&self) -> bool {
         self.shared.may_write
     }
@@ -594,27 +647,67 @@ impl Handle {
     }
 }
 
+/// An operation that a task has started.
+pub(super) struct Started {
+    shared: Rc<Shared>,
+    slot: usize,
+}
+
+impl Started {
+    pub(super) fn with<T>(&self, action: impl FnOnce(&mut Slot) -> T) -> T {
+        action(&mut self.shared.calls.borrow_mut().slots[self.slot])
+    }
+
+    /// Has the client call its function again, unless it has ended. It is a write of `id`.
+    pub(super) fn wake(&self, id: Id) {
+        let calls = &mut *self.shared.calls.borrow_mut();
+        calls.woken.extend((!calls.slots[self.slot].has_ended()).then_some(id));
+    }
+}
+
+impl Future for Started {
+    type Output = Result<Success, Error>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        self.with(|slot| slot.poll(context)).map_err(Error::from)
+    }
+}
+
+impl Drop for Started {
+    fn drop(&mut self) {
+        let ended = self.shared.calls.borrow_mut().leave(self.slot);
+        drop(ended);
+    }
+}
+
 /// A timer. Dropping it cancels it.
 pub(super) struct Sleep {
     shared: Rc<Shared>,
     key: (Micros, u64),
+    /// Present once it is among the timers.
+    waker: Option<Waker>,
 }
 
 impl Future for Sleep {
     type Output = ();
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
         if self.key.0 <= self.shared.now.get().steady {
             return Poll::Ready(());
         }
-        self.shared.timers.borrow_mut().insert(self.key, context.waker().clone());
+        if !self.waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
+            self.shared.timers.borrow_mut().insert(self.key, context.waker().clone());
+            self.waker = Some(context.waker().clone());
+        }
         Poll::Pending
     }
 }
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        self.shared.timers.borrow_mut().remove(&self.key);
+        if self.waker.is_some() {
+            self.shared.timers.borrow_mut().remove(&self.key);
+        }
     }
 }
 
@@ -622,7 +715,11 @@ impl Drop for Sleep {
 pub(super) async fn all<T, E>(
     futures: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
 ) -> Result<Vec<T>, E> {
-    let numbered = futures.into_iter().enumerate().map(|(index, it)| it.map(move |it| (index, it)));
+    let futures = futures.into_iter();
+    if futures.size_hint().1.is_some_and(|count| count <= FEW_FUTURES) {
+        return try_join_all(futures).await;
+    }
+    let numbered = futures.enumerate().map(|(index, it)| it.map(move |it| (index, it)));
     let mut running = FuturesUnordered::from_iter(numbered);
     let mut outputs = Vec::from_iter((0..running.len()).map(|_| None));
     while let Some((index, output)) = running.next().await {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use super::executor::all;
+use super::executor::{Terms, all};
 use crate::client::Cause;
 use crate::error::{Error, Reason};
 use crate::transactions::version::Version;
@@ -11,7 +11,7 @@ use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::time::Micros;
 
 /// So many keys are read at once, whatever they hold.
-pub(super) const FEW_KEYS: usize = 16;
+const FEW_KEYS: usize = 16;
 /// Of more keys, so many are read before any size is known. Each later wave aims at so many bytes.
 const FIRST_WAVE: usize = 8;
 pub(super) const WAVE_BYTES: usize = 4 << 20;
@@ -21,6 +21,14 @@ const GROWTH: usize = 8;
 /// What all of a client's counts that have a limit may reach together. The second half is kept for those of up to
 /// one value's size.
 const MAX_TOTAL: usize = 256 << 20;
+
+impl Terms {
+    /// How many keys are read before any size is known, unless so many `keys` are read at once.
+    pub(super) fn first_wave(&self, keys: usize) -> Option<usize> {
+        let first = self.expected.map_or(0, |bytes| WAVE_BYTES / bytes.max(1)).max(FIRST_WAVE);
+        (self.max_held != usize::MAX && keys > FEW_KEYS.max(first)).then_some(first)
+    }
+}
 
 /// Its clones share one count.
 #[derive(Clone)]
@@ -61,7 +69,7 @@ impl Held {
         Self { count: Count { bytes: 0.into(), expired: 0.into(), total }.into(), limit }
     }
 
-    pub(super) fn has_limit(&self) -> bool {
+    fn has_limit(&self) -> bool {
         self.limit != usize::MAX
     }
 
@@ -82,18 +90,27 @@ impl Held {
         *self = Self::new(self.limit, &self.count.total);
     }
 
-    /// Runs steps that each add a key's value. If there is a limit, they go in waves that fit the sizes
+    /// Runs steps that each add a key's value. After a `first` wave, they go in waves that fit the sizes
     /// so far, since a value takes memory before it can be counted.
     ///
     /// While those sizes say that the keys hold over twice the limit, large values are only counted. If the keys
     /// fit after all, their steps run again.
     pub(super) async fn in_waves<T, E>(
         &self,
+        first: Option<usize>,
         steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>> + Clone,
     ) -> Result<Vec<T>, E> {
-        if !self.has_limit() || steps.len() <= FEW_KEYS {
-            return all(steps).await;
+        match first {
+            Some(first) => Box::pin(self.sample_and_run(first, steps)).await,
+            None => all(steps).await,
         }
+    }
+
+    async fn sample_and_run<T, E>(
+        &self,
+        first: usize,
+        steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>> + Clone,
+    ) -> Result<Vec<T>, E> {
         let (keys, Count { bytes, expired, total }) = (steps.len(), &*self.count);
         let mut steps = steps;
         // Each gives its key's step, as often as that is needed.
@@ -105,7 +122,7 @@ impl Held {
         let run = |wave: Vec<usize>| {
             all(wave.into_iter().map(|key| starts[key].clone().next().expect("it has a step")))
         };
-        let (mut unread, mut size) = (Vec::from_iter(0..keys), FIRST_WAVE);
+        let (mut unread, mut size) = (Vec::from_iter(0..keys), first);
         let (mut kept, mut dropped) = (Vec::with_capacity(keys), Vec::new());
         while !unread.is_empty() {
             let wave = Vec::from_iter(unread.drain(..size.min(unread.len())));
@@ -179,7 +196,7 @@ fn keys_that_will_pass_the_limit_are_counted_and_not_kept() {
             most.fetch_max(Arc::strong_count(&kept), Relaxed);
             held.add(&value, 0).map(|()| (key, Some(kept.clone())))
         };
-        let outputs = held.in_waves((0..200).map(&read)).now_or_never().unwrap();
+        let outputs = held.in_waves(Some(FIRST_WAVE), (0..200).map(&read)).now_or_never().unwrap();
         assert_eq!(outputs.is_ok_and(|all| all.iter().map(|it| it.0).eq(0..200)), fits);
         assert_eq!(most.load(Relaxed), most_kept);
         drop(held);
@@ -202,7 +219,7 @@ fn keys_that_fit_are_seldom_read_twice_though_the_large_ones_come_first() {
             }
             Ok::<_, Error>(key)
         };
-        let outputs = held.in_waves((0..keys).map(&read)).now_or_never().unwrap();
+        let outputs = held.in_waves(Some(FIRST_WAVE), (0..keys).map(&read)).now_or_never().unwrap();
         assert!(outputs.unwrap().into_iter().eq(0..keys));
         assert!(reads.load(Relaxed) <= 30 + most_again, "{reads:?} reads among {keys} keys");
         assert_eq!(held.count.live(), 30_000_000);

@@ -14,6 +14,7 @@ mod position;
 mod read;
 mod scan;
 mod transaction;
+mod turn;
 mod update;
 mod window;
 mod write;

@@ -3,15 +3,13 @@
 //! An update that meets an intent keeps its turn while a task learns the attempt's decision. So it keeps its
 //! place among the key's updates, and a stream of transactions can't starve it.
 
+use std::cell::{RefCell, RefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::rc::Rc;
 use std::task::{Poll, ready};
 
-use bytes::Bytes;
-use futures_channel::mpsc::UnboundedSender;
-
 use super::call::{Answer, Mode, Update, Verdict};
-use super::calls::Ended;
+use super::calls::{Decide, Decider, Ended};
 use super::executor::{Handle, Timing};
 use super::transaction::{renew, version_under};
 use crate::client::{Cause, Decision, Found, Growth, Operation, Replacement, Times, Turn, Write};
@@ -36,14 +34,15 @@ const CATCH_UP: Micros = 20 * MILLISECOND;
 const ANY_TIME: Times = Times { earlier: 0, later: 0 };
 
 /// An update that is under way. The client runs its function, and the executor takes the result.
-#[derive(Clone)]
-pub(super) struct Writer(Arc<Mutex<State>>);
+pub(super) struct Writer {
+    handle: Handle,
+    state: RefCell<State>,
+}
 
 struct State {
     id: Id,
     update: Update,
     timing: Timing,
-    blocked: UnboundedSender<Writer>,
     lock: Option<Box<Lock>>,
     progress: Progress,
     bytes_read: usize,
@@ -74,22 +73,35 @@ enum Progress {
     },
 }
 
+impl Decide for Writer {
+    fn decide(self: Rc<Self>, turn: &Turn) -> Decision {
+        let mut state = self.lock();
+        state.bytes_read = state.bytes_read.max(turn.found.bytes().map_or(0, <[u8]>::len));
+        let failed = |error| (Progress::Failed(error), Decision::Keep);
+        let decision;
+        (state.progress, decision) = state.decide(turn).unwrap_or_else(failed);
+        if let Some(met) = state.lock.as_mut().and_then(|it| Some((it.origin, it.intent.take()?))) {
+            self.handle.spawn(self.clone().unblock(met));
+        }
+        decision
+    }
+}
+
 impl Writer {
-    pub(super) fn new(handle: &Handle, id: Id, update: Update, timing: Timing) -> Self {
-        let (blocked, progress) = (handle.blocked(), Progress::Again(0));
-        let state = State { id, update, timing, blocked, lock: None, progress, bytes_read: 0 };
-        Self(Arc::new(Mutex::new(state)))
+    pub(super) fn new(handle: &Handle, id: Id, update: Update, timing: Timing) -> Rc<Self> {
+        let state =
+            State { id, update, timing, lock: None, progress: Progress::Again(0), bytes_read: 0 };
+        Rc::new(Self { handle: handle.clone(), state: state.into() })
     }
 
-    fn lock(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("its function's panics are caught")
+    fn lock(&self) -> RefMut<'_, State> {
+        self.state.borrow_mut()
     }
 
     /// One try at it.
     pub(super) fn operation(&self) -> Operation {
         let Update { mode, is_slow, bytes, is_admitted, .. } = self.lock().update;
-        let own = self.clone();
-        let plain = Write::new(move |turn| own.decide(turn));
+        let plain = Write::hosted();
         let longest_hold = if is_slow { plain.longest_hold } else { LONGEST_HOLD };
         let (goal, takes_rubbish) = (mode.goal(), mode.ignores_content());
         let mut operation = Write { goal, bytes, takes_rubbish, longest_hold, ..plain }.into();
@@ -99,27 +111,15 @@ impl Writer {
         if is_admitted { Operation::Admitted(Box::new(operation)) } else { operation }
     }
 
-    fn decide(&self, turn: &Turn) -> Decision {
-        let mut state = self.lock();
-        state.bytes_read = state.bytes_read.max(turn.found.bytes().map_or(0, <[u8]>::len));
-        let failed = |error| (Progress::Failed(error), Decision::Keep);
-        let decision;
-        (state.progress, decision) = state.decide(turn).unwrap_or_else(failed);
-        if matches!(state.progress, Progress::Blocked) {
-            _ = state.blocked.unbounded_send(self.clone());
-        }
-        decision
-    }
-
     /// Takes the result of a try. It gives none if the update must [go on](Self::go_on).
     pub(super) fn conclude(&self, ended: Ended) -> Option<Result<Answer, Error>> {
         self.lock().conclude(ended.map(|success| success.certificate).map_err(Error::from))
     }
 
     /// Makes further tries until one ends it.
-    pub(super) async fn go_on(self, handle: Handle) -> Result<Answer, Error> {
+    pub(super) async fn go_on(self: Rc<Self>) -> Result<Answer, Error> {
         let id = self.lock().id;
-        let handle = self.lock().timing.resumed(&handle);
+        let handle = self.lock().timing.resumed(&self.handle);
         loop {
             let progress = std::mem::replace(&mut self.lock().progress, Progress::Again(0));
             if let Progress::Again(pause @ 1..) = progress {
@@ -128,7 +128,10 @@ impl Writer {
             let ended = if let Progress::Renews(times) = progress {
                 self.renew(&handle, times).await
             } else {
-                handle.start(id, self.operation()).await.map(|success| success.certificate)
+                handle
+                    .host(id, self.operation(), Decider::Function(self.clone()))
+                    .await
+                    .map(|success| success.certificate)
             };
             if let Some(result) = self.lock().conclude(ended) {
                 return result;
@@ -137,7 +140,7 @@ impl Writer {
     }
 
     async fn renew(
-        &self,
+        self: &Rc<Self>,
         handle: &Handle,
         times: Times,
     ) -> Result<Option<Box<Certificate>>, Error> {
@@ -152,15 +155,14 @@ impl Writer {
     }
 
     /// Learns what follows the intent that it has met, and has its function called again.
-    pub(super) async fn unblock(self, handle: Handle) {
-        let met = self.lock().lock.as_mut().and_then(|it| Some((it.origin, it.intent.take()?)));
-        let (Some((origin, intent)), id) = (met, self.lock().id) else { return };
-        let handle = self.lock().timing.resumed(&handle);
+    async fn unblock(self: Rc<Self>, (origin, intent): (Ballot, Body)) {
+        let State { id, timing, .. } = *self.lock();
+        let handle = timing.resumed(&self.handle);
         let under = version_under(&handle, id, &intent).await.map_err(Error::into_not_applied);
         if let Some(lock) = self.lock().lock.as_mut().filter(|lock| lock.origin == origin) {
             lock.under = Some(under);
         }
-        drop(handle.start(id, Operation::Admitted(Box::new(Operation::Wake))));
+        handle.wake(id);
     }
 }
 
@@ -312,9 +314,8 @@ impl State {
     }
 
     fn write(&self, turn: &Turn, (old, new): (&Version, Version), purpose: Purpose) -> Decision {
-        let (name, ballot) = (Bytes::copy_from_slice(&self.update.name), turn.parent.ballot);
-        let adds_nothing =
-            new.content.is_none() || turn.is_full && !writes::grows(&name, old, &new);
+        let (name, ballot) = (&self.update.name[..], turn.parent.ballot);
+        let adds_nothing = new.content.is_none() || turn.is_full && !writes::grows(name, old, &new);
         let plaintext = Plaintext { space: Space::User, name, body: Body::Plain(new) };
         let (goal, wall) = (self.update.mode.goal(), self.timing.began.wall);
         let replacement = writes::replacement(&plaintext, ballot, goal, purpose, wall);

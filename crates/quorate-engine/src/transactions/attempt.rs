@@ -5,13 +5,13 @@
 //! The driver does what [`Attempt::step`] says and reports the results. Once an intent may have been sent
 //! the attempt waits for no other, so locks can't deadlock.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::cleanup::Cleanup;
 use super::resolve::{Resolution, ResolveStep, Resolver};
 use super::seen::{Seen, are_unchanged};
 use super::status::{AttemptId, Copies, State, StatusCopy};
-use super::version::{Body, Change, Intent, MAX_UNLOCKED, Premise, Premises, Stamp, Version};
+use super::version::{Body, Change, Intent, Premise, Premises, Stamp, Version};
 use super::writes::version_under;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
@@ -56,6 +56,15 @@ enum Phase {
 
 const ABORTED: Phase = Phase::Ended(Resolution::Aborted);
 
+/// What a key's intent holds, and its latest ballot.
+#[derive(Clone, Debug)]
+struct Lock {
+    key: Id,
+    ballot: Ballot,
+    old: Version,
+    new: Version,
+}
+
 /// The owner's state.
 #[derive(Clone, Debug)]
 pub struct Attempt {
@@ -65,8 +74,8 @@ pub struct Attempt {
     /// The keys that are still to be locked.
     pending: BTreeSet<Id>,
     premises: Premises,
-    /// Each key's latest ballot, its old version and its new one.
-    intents: BTreeMap<Id, (Ballot, Version, Version)>,
+    /// In the order of their keys.
+    locks: Vec<Lock>,
     has_sent_commit: bool,
     is_disclosed: bool,
     /// Whether a key has been prepared again since the last disclosure.
@@ -76,41 +85,42 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    /// An attempt whose entry is in the record `opened`. It only reads the keys that are `unlocked`.
+    /// An attempt whose entry is in the record `opened`. The keys that are `locked` are in order, and
+    /// it only reads those that are `unlocked`.
     /// `own_deadline` is the earliest among the values that one command wrote and a later one read as live.
     pub fn new(
         (id, opened): (AttemptId, &StatusCopy),
-        locked: BTreeMap<Id, Prepared>,
+        locked: Vec<(Id, Prepared)>,
         unlocked: Vec<Premise>,
         own_deadline: Option<Micros>,
     ) -> Self {
         let entry = opened.status.entry(id.serial).expect("its entry is saved");
-        let is_listed = |key| entry.keys.binary_search(key).is_ok();
-        assert!(locked.keys().all(is_listed), "a sweep must find every intent");
-        assert!(unlocked.len() <= MAX_UNLOCKED, "each intent lists them");
-        let live = locked.values().filter(|it| it.is_live);
-        let deadline = live.filter_map(|it| it.version.deadline()).chain(own_deadline).min();
+        let is_listed = |(key, _): &(Id, _)| entry.keys.binary_search(key).is_ok();
+        assert!(locked.iter().all(is_listed), "a sweep must find every intent");
+        assert!(locked.is_sorted_by(|a, b| a.0 < b.0), "they are searched");
+        let live = locked.iter().filter(|(_, it)| it.is_live);
+        let deadline = live.filter_map(|(_, it)| it.version.deadline()).chain(own_deadline).min();
         let (is_within_limit, has_several) =
-            (locked.values().all(|it| it.ballot <= entry.limit), locked.len() > 1);
-        let intent = |(key, Prepared { ballot, version, is_live, change }): (Id, Prepared)| {
+            (locked.iter().all(|(_, it)| it.ballot <= entry.limit), locked.len() > 1);
+        let lock = |(key, Prepared { ballot, version, is_live, change }): (Id, Prepared)| {
             let changed = change.map(|change| version.changed(ballot, change));
             let mut new = changed.unwrap_or_else(|| version.kept(is_live));
             new.is_deadline_shared |= has_several && new.deadline().is_some();
-            (key, (ballot, version, new))
+            Lock { key, ballot, old: version, new }
         };
-        let intents =
-            BTreeMap::from_iter(locked.into_iter().filter(|_| is_within_limit).map(intent));
+        let locks =
+            if is_within_limit { locked.into_iter().map(lock).collect() } else { Vec::new() };
         Self {
             phase: if is_within_limit { Phase::Locking } else { ABORTED },
             id,
             limit: entry.limit,
-            pending: intents.keys().copied().collect(),
+            pending: locks.iter().map(|lock| lock.key).collect(),
             premises: Premises {
                 unlocked,
                 deadline,
-                locks: intents.len().try_into().expect("keys are limited"),
+                locks: locks.len().try_into().expect("keys are limited"),
             },
-            intents,
+            locks,
             has_sent_commit: false,
             is_disclosed: false,
             is_disclosure_stale: false,
@@ -131,9 +141,13 @@ impl Attempt {
 
     /// A key's intent and its ballot, while the attempt is locking.
     pub fn intent(&self, key: Id) -> Option<(Ballot, Intent)> {
-        let intent = self.intents.get(&key).filter(|_| self.phase == Phase::Locking);
-        let (ballot, old, new) = intent?.clone();
-        Some((ballot, Intent { id: self.id, old, new, premises: self.premises.clone() }))
+        let place = self.place(key).filter(|_| self.phase == Phase::Locking)?;
+        let Lock { ballot, old, new, .. } = self.locks[place].clone();
+        Some((ballot, Intent { id: self.id, old, new, premises: self.premises.as_stored() }))
+    }
+
+    fn place(&self, key: Id) -> Option<usize> {
+        self.locks.binary_search_by_key(&key, |lock| lock.key).ok()
     }
 
     /// The owner has told others the id, to ask for their consent. They may resolve it, so an abort leaves a receipt.
@@ -166,7 +180,8 @@ impl Attempt {
                 || is_missing(it) && is_missing(&own.old) && it.annotation == own.old.annotation
         };
         if let Some(old) = found.filter(|it| is_same(it) && ballot <= self.limit) {
-            self.intents.insert(key, (ballot, old.clone(), own.new));
+            let place = self.place(key).expect("it has an intent");
+            self.locks[place] = Lock { key, ballot, old: old.clone(), new: own.new };
         } else {
             self.phase = ABORTED;
         }
@@ -216,7 +231,7 @@ impl Attempt {
 
     /// What is left to do once it has ended.
     pub fn cleanup(&self) -> Option<Cleanup> {
-        let sent = Vec::from_iter(self.intents.iter().map(|(key, (ballot, ..))| (*key, *ballot)));
+        let sent = Vec::from_iter(self.locks.iter().map(|lock| (lock.key, lock.ballot)));
         let is_exposed = self.has_sent_commit || self.is_disclosed;
         let mut cleanup = Cleanup::by_owner(self.id, &sent, is_exposed);
         self.decided.iter().for_each(|saved| cleanup.saved_status(saved));

@@ -33,11 +33,11 @@ const LARGEST_PLAIN: usize = MAX_NAME + MAX_VALUE + 216;
 
 /// A key's name, and what one write says of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Plaintext {
+pub struct Plaintext<N = Bytes> {
     /// The space of the name.
     pub space: Space,
     /// The key's name.
-    pub name: Bytes,
+    pub name: N,
     /// What the key holds.
     pub body: Body,
 }
@@ -142,12 +142,12 @@ fn size_class(length: usize) -> usize {
     }
 }
 
-impl Plaintext {
+impl<N: AsRef<[u8]>> Plaintext<N> {
     /// Whether a client may write it. No other is read, since a backup that held it could not be restored.
     pub fn is_within_limits(&self) -> bool {
         let fits =
             |it: &Version| value(it).len() <= MAX_VALUE && it.annotation.len() <= MAX_ANNOTATION;
-        self.name.len() <= MAX_NAME
+        self.name.as_ref().len() <= MAX_NAME
             && match &self.body {
                 Body::Plain(version) | Body::OldIntent(_, version) => fits(version),
                 Body::Intent(it) => {
@@ -181,7 +181,7 @@ impl Plaintext {
         let fields =
             Fields { space: self.space as u8, version: Outline::of(version, origin), lock };
         parts.insert(0, value(version));
-        parts.push(&self.name);
+        parts.push(self.name.as_ref());
         let offset: usize = parts.iter().map(|part| part.len()).sum();
         let length = size_class(offset + borsh::object_length(&fields).expect(FITS) + TRAILER);
         let mut plaintext = Vec::with_capacity(length);
@@ -192,7 +192,9 @@ impl Plaintext {
         plaintext.push(FORMAT);
         plaintext
     }
+}
 
+impl Plaintext {
     /// Reads any release's plaintext that was encrypted at `origin`, without copying a value.
     pub fn decode(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
         let decoded = match plaintext.last()? {

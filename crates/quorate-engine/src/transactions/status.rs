@@ -19,6 +19,10 @@ pub const LIMIT_AHEAD: Micros = 10 * SECOND;
 /// For how many eras a record knows which entries were erased.
 const RECENT_ERAS: usize = 8;
 
+/// What a record stores for an entry beside its keys, and at most beside its entries.
+const ENTRY_BYTES: usize = 73;
+const REST_BYTES: usize = 512;
+
 /// Orders the attempts of one status record.
 #[derive(
     Clone,
@@ -207,8 +211,8 @@ impl Status {
         let limit = Ballot::at(ballot.era, ballot.counter.max(latest).saturating_add(LIMIT_AHEAD));
         let entry =
             Entry { serial: Serial { ballot, place }, state: State::Open, limit, patience, keys };
-        if !borsh::object_length(&(&*self, &entry, ballot, self.spoiled))
-            .is_ok_and(|length| length <= MAX_VALUE)
+        let keys: usize = self.entries.iter().chain([&entry]).map(|it| it.keys.len()).sum();
+        if (self.entries.len() + 1) * ENTRY_BYTES + keys * size_of::<Id>() + REST_BYTES > MAX_VALUE
         {
             return Err(Full);
         }

@@ -12,8 +12,7 @@ use quorate_protocol::record::Id;
 use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::Micros;
 
-/// The most keys that an attempt reads without locking them. Each of its intents lists them all, so it
-/// locks any others.
+/// The most keys that an intent lists as read without a lock.
 pub const MAX_UNLOCKED: usize = 32;
 
 /// Tells a key's versions apart.
@@ -160,7 +159,7 @@ pub struct Premise {
 /// What an attempt relies on that its locks do not protect. If it commits, it took effect while these held.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Premises {
-    /// The keys that it only reads, up to [`MAX_UNLOCKED`].
+    /// The keys that it only reads. An intent lists up to [`MAX_UNLOCKED`].
     pub unlocked: Vec<Premise>,
     /// The earliest deadline among the other live values that it read.
     pub deadline: Option<Micros>,
@@ -169,6 +168,16 @@ pub struct Premises {
 }
 
 impl Premises {
+    /// What the attempt's intents say of them. If the keys are too many to list, no reader can check them, so
+    /// the intents name a deadline that has passed. Every reader then waits for the decision.
+    #[must_use]
+    pub fn as_stored(&self) -> Self {
+        if self.unlocked.len() > MAX_UNLOCKED {
+            return Self { unlocked: Vec::new(), deadline: Some(0), locks: self.locks };
+        }
+        self.clone()
+    }
+
     /// Whether the attempt's deadline is certainly still ahead.
     pub fn are_in_time(&self, times: Times) -> bool {
         self.deadline.is_none_or(|deadline| times.is_before(deadline))

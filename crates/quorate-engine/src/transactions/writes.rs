@@ -1,7 +1,5 @@
 //! How an update, a put or an attempt passes an intent and a deadline on a key that it has prepared.
 
-use bytes::Bytes;
-
 use super::plaintext::Plaintext;
 use super::status::State;
 use super::version::{Body, Change, Intent, Stamp, Version};
@@ -53,7 +51,7 @@ pub fn flags(goal: Goal, purpose: Purpose, body: &Body) -> Flags {
 
 /// The write of `plaintext` at `ballot`, when the wall clock shows `now`.
 pub fn replacement(
-    plaintext: &Plaintext,
+    plaintext: &Plaintext<impl AsRef<[u8]>>,
     ballot: Ballot,
     goal: Goal,
     purpose: Purpose,
@@ -71,11 +69,11 @@ pub fn replacement(
 
 /// Whether a new version takes more room than the old. Stamps and annotations don't count, or a full
 /// namespace could refuse a value of the same size. They have limits, so the overdraft bears them.
-pub fn grows(name: &Bytes, old: &Version, new: &Version) -> bool {
+pub fn grows(name: &[u8], old: &Version, new: &Version) -> bool {
     let length = |version: &Version| {
         let (stamp, content) = (Stamp::Written(Ballot::ZERO), version.content.clone());
         let body = Body::Plain(Version { stamp, content, ..Version::missing(Horizon::default()) });
-        Plaintext { space: Space::User, name: name.clone(), body }.encode(Ballot::ZERO).len()
+        Plaintext { space: Space::User, name, body }.encode(Ballot::ZERO).len()
     };
     length(new) > length(old)
 }

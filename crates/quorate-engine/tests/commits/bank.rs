@@ -77,7 +77,7 @@ fn body(top: &Top) -> Body {
 }
 
 fn plaintext(body: Body, ballot: Ballot) -> Vec<u8> {
-    Plaintext { space: Space::User, name: "".into(), body }.encode(ballot)
+    Plaintext { space: Space::User, name: "", body }.encode(ballot)
 }
 
 fn status(top: Top) -> StatusCopy {
@@ -209,7 +209,8 @@ impl Client<'_> {
             locked.insert(key, Prepared { change, ..prepared });
         }
         let read = self.get(RATE, Reader::new).await.expect("nothing locks the rate");
-        let mut attempt = Attempt::new((id, &opened), locked, vec![read.premise()], None);
+        let mut attempt =
+            Attempt::new((id, &opened), Vec::from_iter(locked), vec![read.premise()], None);
         let (moves, rate, mut has_sent_commit) =
             ([moves[0], moves[1]], number(&read.version), false);
         let resolution = loop {

@@ -45,7 +45,7 @@ impl Copy {
         resolved.is_err_and(|reason| reason.is_unreadable_record())
     }
 
-    fn overtaken(&self) -> Vec<Overtaken> {
+    pub fn overtaken(&self) -> Vec<Overtaken> {
         self.0.overtaken(|key| Ok(self.1.get(&key).cloned())).unwrap()
     }
 

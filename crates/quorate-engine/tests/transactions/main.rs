@@ -18,4 +18,5 @@ mod reads;
 mod registers;
 mod rounds;
 mod upgrade;
+mod waves;
 mod world;

@@ -228,8 +228,10 @@ impl World {
         let (now, token) = (self.now(), self.calls);
         let executor = self.executor(client).unwrap();
         let operation = executor.begin(now, token, id, call.into(), &(deadline..=deadline));
-        self.started
-            .push((token, self.registers.start(client as u64, id, operation, deadline).into()));
+        self.started.push((
+            token,
+            self.registers.start((client as u64, token), id, operation, deadline).into(),
+        ));
     }
 
     /// Waits for the next such call to end.
@@ -303,6 +305,12 @@ impl World {
         self.dangling.drain(..).for_each(|running| _ = self.registers.land(&running, true));
     }
 
+    /// Lets too few members accept them, and has prepares find them.
+    pub fn adopt_undecided(&mut self) {
+        self.registers.shows_undecided = true;
+        self.dangling.drain(..).for_each(|running| _ = self.registers.land(&running, false));
+    }
+
     /// Waits for a call, and says how many rounds that took.
     pub fn count_rounds<T>(&mut self, call: impl Future<Output = T>) -> (T, u64) {
         let began = self.time;
@@ -365,7 +373,9 @@ impl World {
         let later = running.clocks_since().unwrap_or(self.now()).wall.saturating_sub(self.offset);
         let times =
             (!self.is_skewed).then(|| Times { earlier: later.saturating_sub(self.lag), later });
-        let progress = self.registers.step(&mut running, self.now(), times);
+        let (now, client) = (self.now(), self.clients.get_mut(running.writer as usize));
+        let executor = client.and_then(Option::as_mut).unwrap_or(&mut self.putter);
+        let progress = self.registers.step(&mut running, now, times, executor);
         let is_blocked = matches!(progress, Progress::Blocked(_));
         match progress {
             Progress::Ended(result) => {
@@ -397,12 +407,15 @@ impl World {
                 executor.run(now, |token, id, operation, by| {
                     new.push((token, id, operation, *by.start()))
                 });
+                let mut woken = Vec::new();
+                executor.woken(|id| woken.push(id));
+                woken.into_iter().for_each(|id| self.registers.wake(client as u64, id));
                 for (token, id, operation, by) in new {
                     let waits = self.is_jammed && matches!(operation, Operation::Overdraw(..));
                     let operation = if waits { Operation::Sleep } else { operation };
                     self.started.push((
                         token,
-                        self.registers.start(client as u64, id, operation, by).into(),
+                        self.registers.start((client as u64, token), id, operation, by).into(),
                     ));
                 }
                 self.deliver(client, Vec::new());

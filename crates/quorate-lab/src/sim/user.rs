@@ -333,7 +333,8 @@ impl World {
         let mut certificates = Vec::new();
         self.bank
             .run(index, now, executor, |token, id, it, by| client.submit(now, token, id, it, by));
-        client.poll(now, &mut outputs);
+        executor.woken(|id| client.wake(id));
+        client.poll_with(now, &mut outputs, executor);
         executor.sift(&mut outputs, |certificate| certificates.push(certificate.clone()));
         self.bank.sift(&mut self.env, index, now, executor);
         let wakes = [client.next_wake(), executor.next_wake(), self.bank.next_wake(index)];

@@ -36,7 +36,7 @@ pub fn forged(id: Id, value: Value) -> Bytes {
 /// Reads a plaintext. One that nobody wrote gets a number that nobody uses. The bank's writes have
 /// longer or hidden names and a checker of their own, so here they count as deletes.
 pub fn lineage(plaintext: &[u8]) -> Lineage {
-    let read = |Plaintext { space, name, body }| match body {
+    let read = |Plaintext { space, name, body }: Plaintext| match body {
         Body::Plain(Version { content: Some(content), .. })
             if space == Space::User && name.len() == size_of::<Id>() =>
         {

@@ -100,13 +100,17 @@ impl Admission {
         self.places = self.places.saturating_sub(places.div_ceil(2)).max(MIN_PLACES);
     }
 
+    fn is_full(&self) -> bool {
+        self.taken >= self.places
+    }
+
     fn advance(&mut self, now: Micros) {
         // In a standing queue every place would go to one with no time to spare, and a hiccup cut them all off.
         let has_fresh = self.queue.back().is_some_and(|last| !self.lacks(2, last.term, now));
         while let Some(next) = self.queue.front() {
             let is_refused = self.lacks(1 + u64::from(has_fresh), next.term, now)
                 || next.commitment.is_given_up();
-            if !is_refused && self.taken >= self.places {
+            if !is_refused && self.is_full() {
                 return;
             }
             let next = self.queue.pop_front().expect("it has a front");
@@ -130,7 +134,8 @@ impl Places {
         term: Term,
         commitment: &Commitment,
     ) -> Result<Self, Error> {
-        if handle.has_priority {
+        let has_room = |it: &Admission| it.queue.is_empty() && !it.is_full();
+        if handle.terms.has_priority || handle.with(|it| has_room(&it.admission)) {
             handle.with(|it| it.admission.taken += count);
             return Ok(Self { handle: handle.clone(), count });
         }
@@ -144,7 +149,7 @@ impl Places {
         let Either::Left((Ok(()), _)) = select(admission, handle.sleep_until(term.deadline)).await
         else {
             // Callers that try again at once would otherwise take the CPU from those that are served.
-            if !handle.is_divisible {
+            if !handle.terms.is_divisible {
                 let eighth = term.deadline.saturating_sub(term.began) / 8;
                 handle.sleep_until(term.deadline - eighth).await;
             }

@@ -6,18 +6,21 @@ mod gather;
 mod members;
 mod regain;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures_util::future::{maybe_done, select};
+use smallvec::SmallVec;
 
 use self::functions::Shortages;
 use self::gather::Found;
 use super::groups::{self, Need};
 use super::reading::Clock;
 use super::recovery::{clean_up, in_background};
-use super::scheduler::{Claim, Member, Retries, Seniority};
+use super::scheduler::{Member, Retries, Seniority};
 use super::status::Choice;
+use crate::composite::Name;
 use crate::composite::executor::Handle;
 use crate::composite::held::Held;
 use crate::error::Error;
@@ -63,18 +66,56 @@ impl From<Error> for Halt {
 }
 
 struct Key {
-    claim: Claim,
-    found: Option<Found>,
+    id: Id,
+    name: Name,
+    /// Whether it is prepared, so that it may be locked.
+    locks: bool,
+    found: Option<Box<Found>>,
     /// Why no member that claims it can commit in this attempt.
-    fault: Option<Halt>,
+    fault: Option<Box<Halt>>,
     /// What the members have written.
     change: Option<Change>,
-    certificate: Option<Certificate>,
+    certificate: Option<Box<Certificate>>,
+}
+
+/// An attempt's keys, in the order of their ids.
+#[derive(Default)]
+struct Keys(Vec<Key>);
+
+impl Keys {
+    fn place(&self, id: &Id) -> usize {
+        self.0.binary_search_by(|key| key.id.cmp(id)).expect("it has the keys of its members")
+    }
+
+    fn iter(&self) -> std::slice::Iter<'_, Key> {
+        self.0.iter()
+    }
+}
+
+impl Index<&Id> for Keys {
+    type Output = Key;
+
+    fn index(&self, id: &Id) -> &Key {
+        &self.0[self.place(id)]
+    }
+}
+
+impl IndexMut<&Id> for Keys {
+    fn index_mut(&mut self, id: &Id) -> &mut Key {
+        let place = self.place(id);
+        &mut self.0[place]
+    }
 }
 
 impl Key {
     fn found(&self) -> &Found {
         self.found.as_ref().expect("each key of a member has been read or prepared")
+    }
+
+    /// Whether the attempt need not write it, if a later get confirms what it holds.
+    fn is_idle(&self) -> bool {
+        let is_decided = self.found().prepare.iter().all(|it| it.is_decided);
+        self.change.is_none() && is_decided && !self.found().has_expired()
     }
 }
 
@@ -91,8 +132,8 @@ enum Part {
 struct Owner {
     handle: Handle,
     began: Now,
-    keys: BTreeMap<Id, Key>,
-    groups: BTreeSet<GroupId>,
+    keys: Keys,
+    groups: SmallVec<[GroupId; 8]>,
     /// How long a group may answer nothing before it counts as stalled.
     longest_silence: Micros,
     /// How long it keeps its turns, and asks others to wait at its intents.
@@ -127,12 +168,13 @@ struct Deadlines {
 }
 
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
-    let taken = Vec::from_iter(members.iter().flat_map(Member::locked));
+    let taken = SmallVec::<[_; 8]>::from_iter(members.iter().flat_map(Member::locked));
     let mut owner = Owner::new(&handle, members);
     let result = owner.attempt().await;
     owner.report(&result);
     let (retries, cleanup) = (std::mem::take(&mut owner.retries), owner.cleanup.take());
-    let needs = Vec::from_iter(owner.groups.iter().map(|&group| (group, Need::Writes)));
+    let needs =
+        SmallVec::<[_; 8]>::from_iter(owner.groups.iter().map(|&group| (group, Need::Writes)));
     let longest_silence = { owner }.longest_silence;
     let mut clean_up = pin!(maybe_done(async {
         if let Some(cleanup) = cleanup {
@@ -158,7 +200,7 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
 impl Owner {
     fn new(handle: &Handle, mut members: Vec<Member>) -> Self {
         members.sort_by_key(|member| !member.terms.goes_first);
-        let limit = members.iter().map(|it| it.max_held).min().unwrap_or(usize::MAX);
+        let limit = members.iter().map(|it| it.terms.max_held).min().unwrap_or(usize::MAX);
         let held = handle.with(|it| Held::new(limit, &it.held));
         let left = handle.deadline.saturating_sub(handle.now().steady);
         let (keys, groups, patience, retries, deadlines, shortages, cleanup) = Default::default();
@@ -180,12 +222,19 @@ impl Owner {
         };
         owner.excuse_hopeless();
         owner.patience = handle.with(|it| it.pace.patience(owner.most(|it| it.aborts)));
-        for claim in owner.members.iter().flat_map(|(member, _)| &member.claims) {
+        let mut claims =
+            SmallVec::<[_; 8]>::from_iter(owner.members.iter().flat_map(|it| &it.0.claims));
+        claims.sort_unstable_by_key(|claim| claim.id);
+        owner.keys.0.reserve_exact(claims.len());
+        for same in claims.chunk_by(|a, b| a.id == b.id) {
+            let (id, name, locks) =
+                (same[0].id, same[0].name.clone(), same.iter().any(|it| it.locks));
             let (found, fault, change, certificate) = Default::default();
-            let new = || Key { claim: claim.clone(), found, fault, change, certificate };
-            owner.keys.entry(claim.id).or_insert_with(new).claim.locks |= claim.locks;
-            owner.groups.insert(handle.group_of(&claim.id));
+            owner.keys.0.push(Key { id, name, locks, found, fault, change, certificate });
+            let group = handle.group_of(&id);
+            owner.groups.extend((!owner.groups.contains(&group)).then_some(group));
         }
+        drop(claims);
         owner
     }
 
@@ -200,19 +249,23 @@ impl Owner {
 
     /// Lets go of the keys that no remaining member relies on. It fails if no member remains.
     fn drop_unclaimed(&mut self) -> Result<(), Halt> {
-        let mut claimed = BTreeSet::new();
+        let mut claimed = SmallVec::<[_; 64]>::from_elem(false, self.keys.0.len());
         for (member, part) in &self.members {
             match part {
-                Part::Changed(key) => _ = claimed.insert(*key),
-                _ => claimed.extend(member.claims.iter().map(|claim| claim.id)),
+                Part::Changed(key) => claimed[self.keys.place(key)] = true,
+                _ => member
+                    .claims
+                    .iter()
+                    .for_each(|claim| claimed[self.keys.place(&claim.id)] = true),
             }
         }
-        self.keys.retain(|id, _| claimed.contains(id));
+        let mut claimed = claimed.into_iter();
+        self.keys.0.retain(|_| claimed.next() == Some(true));
         if self.members.is_empty() { Err(Halt::Conflict) } else { Ok(()) }
     }
 
     /// Gives the certificate of the decision, if there is anything to decide.
-    async fn attempt(&mut self) -> Result<Option<Certificate>, Halt> {
+    async fn attempt(&mut self) -> Result<Option<Rc<Certificate>>, Halt> {
         if self.members.is_empty() {
             return Err(Halt::Conflict);
         }
@@ -222,7 +275,7 @@ impl Owner {
         self.excuse_faults();
         self.run_functions().await;
         self.drop_unclaimed()?;
-        if self.is_confirmed_without_locks().await {
+        if self.keys.iter().all(Key::is_idle) && Box::pin(self.is_confirmed_without_locks()).await {
             return Ok(None);
         }
         self.commit(id, &opened).await.map(Some)

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::FutureExt;
+
 use crate::composite::executor::Handle;
 use crate::error::{Error, ErrorKind};
 use quorate_protocol::map::GroupId;
@@ -37,6 +39,13 @@ struct Waiting<'a> {
     is_met: Option<bool>,
 }
 
+impl Waiting<'_> {
+    fn end(mut self, error: Option<ErrorKind>) {
+        use ErrorKind::{Overloaded, Timeout, Unavailable};
+        self.is_met = Some(!matches!(error, Some(Timeout | Unavailable | Overloaded)));
+    }
+}
+
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         let now = self.handle.now().steady;
@@ -54,25 +63,19 @@ impl Drop for Waiting<'_> {
 }
 
 /// Runs a step that ends once the group of `key` has met `need`.
-pub(super) async fn expect<T>(
+pub(super) fn expect<T>(
     handle: &Handle,
     (key, need): (Id, Need),
     step: impl Future<Output = Result<T, Error>>,
-) -> Result<T, Error> {
+) -> impl Future<Output = Result<T, Error>> {
     let (need, began) = ((handle.group_of(&key), need), handle.now().steady);
     handle.with(|it| {
         let silence = it.groups.0.entry(need).or_default();
         silence.waiting += 1;
         silence.since.get_or_insert(began);
     });
-    let mut waiting = Waiting { handle, need, began, is_met: None };
-    let result = step.await;
-    let kind = result.as_ref().err().map(Error::kind);
-    waiting.is_met = Some(!matches!(
-        kind,
-        Some(ErrorKind::Timeout | ErrorKind::Unavailable | ErrorKind::Overloaded)
-    ));
-    result
+    let waiting = Waiting { handle, need, began, is_met: None };
+    step.inspect(|result| waiting.end(result.as_ref().err().map(Error::kind)))
 }
 
 /// Whether one of several groups has met no task's `need` for `longest`, although it was asked.

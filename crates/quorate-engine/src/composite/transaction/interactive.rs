@@ -4,13 +4,16 @@
 //! prepared, the attempt asks the caller for another run.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
 
 use futures_channel::{mpsc, oneshot};
-use futures_util::future::{self, Either, select};
+use futures_util::future::{Either, select};
 use futures_util::{FutureExt, StreamExt};
 
-use super::scheduler::{self, Claim, Ending, Function, Seniority, Shown, Terms};
+use super::scheduler::{self, Claim, Ending, Seniority, Shown};
 use super::snapshot::{OPTIMISTIC_PASSES, Seen, back_off, get_all, has_changed};
 use super::{Committed, Declared, check_names, cost};
 use crate::client::Cause;
@@ -242,27 +245,34 @@ impl Transaction {
         let contents = self.seen().map(|(_, seen)| &seen.content).chain(self.writes.values());
         let values = contents.flatten().map(|content| content.bytes.len()).sum();
         self.spawner.run_charged(cost(self.deadline, &keys, values), async move |handle| {
-            let mut claims = Vec::from_iter(keys.into_iter().map(|key| Claim::new(&handle, key)));
+            let mut claims = Vec::from_iter(keys.iter().map(|key| Claim::new(&handle, key)));
             claims.iter_mut().for_each(|claim| claim.locks |= locks_reads);
-            let mut last = Some(run);
-            let function: Function = Box::new(move |shown| {
+            let (mut last, mut rerun) = (Some(run), None);
+            let function = move |context: &mut Context, shown: &[Shown]| {
                 let is_same = |((read, _), now): (&(Option<Option<Content>>, _), &Shown)| {
                     let now = now.version.content.as_ref().map(Content::borrowed);
                     read.as_ref().is_none_or(|read| read.as_ref().map(Content::borrowed) == now)
                 };
-                last.take_if(|run| !run.iter().zip(&shown).all(is_same));
-                let Some(run) = &last else {
+                last.take_if(|run| !run.iter().zip(shown).all(is_same));
+                if let Some(run) = &last {
+                    return Poll::Ready(Ok(Some(
+                        run.iter().map(|(_, change)| change.clone()).collect(),
+                    )));
+                }
+                let changes = rerun.get_or_insert_with(|| {
                     // What an attempt shows may not have taken effect, so no later check may rest on it.
-                    let unsure = |shown| Seen { version: None, ..Seen::from(shown) };
+                    let unsure =
+                        |shown: &Shown| Seen { version: None, ..Seen::from(shown.clone()) };
                     let (reply, changes) = oneshot::channel();
-                    _ = reruns.unbounded_send((shown.into_iter().map(unsure).collect(), reply));
-                    return changes.map(|changes| Ok(changes.ok())).boxed_local();
-                };
-                let changes = run.iter().map(|(_, change)| change.clone());
-                future::ready(Ok(Some(changes.collect()))).boxed_local()
-            });
+                    _ = reruns.unbounded_send((shown.iter().map(unsure).collect(), reply));
+                    changes
+                });
+                let changes = ready!(changes.poll_unpin(context));
+                rerun = None;
+                Poll::Ready(Ok(changes.ok()))
+            };
             let standing = (seniority, Default::default());
-            scheduler::submit(&handle, claims, (function, Terms::default()), standing).await
+            scheduler::submit(&handle, claims, Rc::new(RefCell::new(function)), standing).await
         })
     }
 
@@ -317,7 +327,7 @@ impl Spawner {
             let locks_reads = run.writes.is_empty() && may_write && passes >= OPTIMISTIC_PASSES;
             if run.writes.is_empty() && !locks_reads {
                 if run.check(passes).await? {
-                    break Vec::new();
+                    break None;
                 }
                 passes += 1;
                 result = run.run(&mut function).await?;
@@ -350,6 +360,6 @@ impl Spawner {
                 Ending::Changed => unreachable!("no version is required"),
             }
         };
-        result.map(|value| Committed { value, certificates })
+        result.map(|value| Committed::new(value, certificates))
     }
 }

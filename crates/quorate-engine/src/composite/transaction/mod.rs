@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `declared`, `interactive`, `renewal` | Turn a caller's function into a *member* of attempts |
 //! | `admission`, `scheduler` | Decide when a member may begin, and with which others |
-//! | `attempt`, `turn`, `commitment` | Run one attempt |
+//! | `attempt`, `commitment` | Run one attempt |
 //! | `status`, `sharing` | Share the reads and writes of status records |
 //! | `reading`, `waiting`, `snapshot` | Take other calls past intents |
 //! | `recovery`, `upgrade` | End attempts, and resolve their ids |
@@ -26,7 +26,6 @@ mod scheduler;
 mod sharing;
 mod snapshot;
 mod status;
-mod turn;
 mod upgrade;
 mod waiting;
 
@@ -53,6 +52,7 @@ pub use self::snapshot::{Keep, Provenance, Seen};
 use self::status::Statuses;
 pub(super) use self::waiting::version_under;
 use self::waiting::{Pace, Waits};
+use super::Name;
 use super::executor::{Spawned, Spawner};
 use crate::client::Cause;
 use crate::envelope::{Content, Space};
@@ -156,20 +156,33 @@ pub struct Committed<T> {
     pub value: T,
     /// Those of its intents, and last that of its decision. It has none if it wrote nothing.
     pub certificates: Vec<Certificate>,
+    /// Whether it wrote anything, for a caller that [wants no certificates](Spawner::certified).
+    #[doc(hidden)]
+    pub has_written: bool,
 }
 
 impl<T> Committed<T> {
+    /// There are no `certificates` if it wrote nothing.
+    fn new(value: T, certificates: Option<Vec<Certificate>>) -> Self {
+        Self {
+            value,
+            has_written: certificates.is_some(),
+            certificates: certificates.unwrap_or_default(),
+        }
+    }
+
     /// The same with another value, unless `convert` fails.
     #[doc(hidden)]
     pub fn try_map<U, E>(self, convert: impl FnOnce(T) -> Result<U, E>) -> Result<Committed<U>, E> {
-        Ok(Committed { value: convert(self.value)?, certificates: self.certificates })
+        let Self { value, certificates, has_written } = self;
+        Ok(Committed { value: convert(value)?, certificates, has_written })
     }
 }
 
 impl<T> Committed<Option<T>> {
     /// The same with the value itself, if there is one.
     pub fn transpose(self) -> Option<Committed<T>> {
-        Some(Committed { value: self.value?, certificates: self.certificates })
+        self.try_map(|value| value.ok_or(())).ok()
     }
 }
 
@@ -183,9 +196,9 @@ fn check_names<'a>(names: impl ExactSizeIterator<Item = &'a Vec<u8>>) -> Result<
 }
 
 /// What [`Spawner::run_charged`] needs of a transaction that holds `values` bytes.
-fn cost(deadline: Micros, keys: &[Declared], values: usize) -> (Micros, Vec<u8>, usize) {
+fn cost(deadline: Micros, keys: &[Declared], values: usize) -> (Micros, Name, usize) {
     let bytes = keys.iter().map(|key| key.name.len() + size_of::<Claim>()).sum::<usize>() + values;
-    (deadline, keys.first().map(|key| key.name.clone()).unwrap_or_default(), bytes)
+    (deadline, keys.first().map(|key| Name::from_slice(&key.name)).unwrap_or_default(), bytes)
 }
 
 impl Spawner {

@@ -11,7 +11,7 @@ use super::status::{self, Edit, Saved};
 use super::upgrade;
 use super::waiting::LONGEST_PATIENCE;
 use crate::client::{Cause, Decision, Found, Growth, Operation, Write};
-use crate::composite::executor::Handle;
+use crate::composite::executor::{Handle, Started};
 use crate::error::{Error, Reason};
 use crate::transactions::cleanup::{Cleanup, CleanupStep, Unlocking};
 use crate::transactions::plaintext::Plaintext;
@@ -57,7 +57,7 @@ pub(super) fn rewrite(
         let new = Plaintext::decode(found, turn.origin).and_then(|old| {
             Some(Plaintext { body: Body::Plain(replace(&old.body, turn.origin)?), ..old })
         });
-        new.map_or(otherwise.clone(), |new| housekeeping(&new, turn.parent.ballot, wall))
+        new.map_or_else(|| otherwise.clone(), |new| housekeeping(&new, turn.parent.ballot, wall))
     });
     Write { takes_rubbish: true, ..write }
 }
@@ -88,16 +88,11 @@ async fn save_at(
     handle.start(key, write).await.map(drop)
 }
 
-/// Starts to tidy a key or to roll it back. Gives the ballot of the write, if that was needed.
-fn unlock(
-    handle: &Handle,
-    (key, above): (Id, Ballot),
-    unlocking: Unlocking,
-) -> impl Future<Output = Result<Option<Ballot>, Error>> + use<> {
+/// Starts to tidy a key or to roll it back. Its result has a ballot if a write was needed.
+fn unlock(handle: &Handle, (key, above): (Id, Ballot), unlocking: Unlocking) -> Started {
     let otherwise = if unlocking.has_committed { Decision::Keep } else { Decision::Repeat };
     let write = rewrite(handle, move |body, _| unlocking.replacement(body).cloned(), otherwise);
-    let saved = handle.start(key, finishing(Write { above, ..write }));
-    async move { Ok(saved.await?.ballot) }
+    handle.start(key, finishing(Write { above, ..write }))
 }
 
 /// Runs a cleanup. The entry's removal is left to the client's next write of the record.
@@ -106,14 +101,14 @@ pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<()
     while handle.now().steady < handle.deadline {
         match cleanup.step() {
             CleanupStep::Abort => {
-                cleanup
-                    .saved_status(&status::edit(handle, record, Edit::Abort(serial)).await?.copy);
+                let saved = Box::pin(status::edit(handle, record, Edit::Abort(serial))).await?;
+                cleanup.saved_status(&saved.copy);
             }
             CleanupStep::Unlock(keys, above) => {
-                let (keys, unlocking) = (keys.clone(), cleanup.unlocking().expect("it is decided"));
-                let writes =
-                    join_all(keys.iter().map(|&key| unlock(handle, (key, above), unlocking)));
-                for (saved, key) in writes.await.into_iter().zip(keys) {
+                let unlocking = cleanup.unlocking().expect("it is decided");
+                let write = |&key| (key, unlock(handle, (key, above), unlocking));
+                for (key, write) in Vec::from_iter(keys.iter().map(write)) {
+                    let saved = write.await.map(|saved| saved.ballot);
                     // With no write, a chosen one has already replaced the committed intent.
                     let tidied = unlocking.has_committed.then_some(Ballot::MAX);
                     cleanup.saved_key(key, saved?.or(tidied).unwrap_or_default());
@@ -121,7 +116,7 @@ pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<()
             }
             CleanupStep::SaveReceipt => {
                 let [key, _] = receipt_keys(handle, id);
-                save_at(handle, key, move |ballot| resolve::receipt(id, ballot)).await?;
+                Box::pin(save_at(handle, key, move |ballot| resolve::receipt(id, ballot))).await?;
                 cleanup.saved_receipt();
             }
             CleanupStep::Remove => {

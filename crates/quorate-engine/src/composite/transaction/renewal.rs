@@ -3,11 +3,13 @@
 //! A plain update judges the deadline first, and may take effect any time later, when a reader has
 //! long called the key expired. A transaction judges it again under a lock, for which that reader waits.
 
-use futures_util::{FutureExt, future};
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::task::{Context, Poll};
 
 use super::Declared;
-use super::scheduler::{self, Claim, Ending, Function, Terms};
-use crate::composite::executor::Handle;
+use super::scheduler::{self, Claim, Ending, Shown};
+use crate::composite::executor::{Handle, Terms};
 use crate::error::Error;
 use crate::transactions::version::{Change, Version};
 use quorate_protocol::certificate::Certificate;
@@ -20,13 +22,14 @@ pub(in crate::composite) async fn renew(
     name: Vec<u8>,
     mut function: impl FnMut(&Version, Option<record::Version>) -> Option<Change> + 'static,
 ) -> Result<Option<Certificate>, Error> {
-    let claims = vec![Claim::new(handle, Declared { name, may_write: true, required: None })];
-    let run: Function = Box::new(move |shown| {
-        future::ready(Ok(Some(vec![function(&shown[0].version, shown[0].public)]))).boxed_local()
-    });
-    let terms = Terms { max_written: MAX_VALUE, ..Terms::default() };
-    match scheduler::submit(handle, claims, (run, terms), Default::default()).await? {
-        Ending::Committed(mut certificates) => Ok(certificates.pop()),
+    let claims = vec![Claim::new(handle, &Declared { name, may_write: true, required: None })];
+    let run = move |_: &mut Context, shown: &[Shown]| {
+        Poll::Ready(Ok(Some(vec![function(&shown[0].version, shown[0].public)])))
+    };
+    let handle = handle.on(Terms { max_written: MAX_VALUE, ..handle.terms });
+    match scheduler::submit(&handle, claims, Rc::new(RefCell::new(run)), Default::default()).await?
+    {
+        Ending::Committed(certificates) => Ok(certificates.and_then(|mut all| all.pop())),
         Ending::Changed | Ending::Withdrawn(_) => unreachable!("it has no version, and answers"),
     }
 }

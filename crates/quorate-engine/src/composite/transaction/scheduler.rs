@@ -4,19 +4,22 @@
 //! transaction waits for one. Those that can go on at the same time become the *members* of one
 //! attempt, so a hot key is locked once for hundreds of them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::{Context, Poll};
 
 use futures_channel::oneshot;
-use futures_util::future::{Either, LocalBoxFuture, select};
+use futures_util::future::{Either, select};
+use smallvec::SmallVec;
 
 use super::admission::{Places, Term};
 use super::groups::{self, Need};
-use super::{Commitment, Declared, MAX_TRANSACTION_BYTES, attempt};
+use super::{Commitment, Declared, attempt};
 use crate::client::Cause;
-use crate::composite::executor::Handle;
+use crate::composite::Name;
+use crate::composite::executor::{Handle, Terms};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::transactions::seen::Seen;
@@ -48,15 +51,25 @@ impl From<Seen> for Shown {
     }
 }
 
-/// Maps what a member's keys hold to what it writes to each, or to `None` if it needs other keys.
-pub(super) type Function = Box<dyn FnMut(Vec<Shown>) -> LocalBoxFuture<'static, Decision>>;
+/// What a member writes to each of its keys, or `None` if it withdraws.
 pub(super) type Decision = Result<Option<Vec<Option<Change>>>, Reason>;
+
+/// A member's function. While it is pending, it is shown the same keys.
+pub(super) trait Function {
+    fn poll(&mut self, context: &mut Context, shown: &[Shown]) -> Poll<Decision>;
+}
+
+impl<F: FnMut(&mut Context, &[Shown]) -> Poll<Decision>> Function for F {
+    fn poll(&mut self, context: &mut Context, shown: &[Shown]) -> Poll<Decision> {
+        self(context, shown)
+    }
+}
 
 /// A key of a member.
 #[derive(Clone)]
 pub(super) struct Claim {
     pub(super) id: Id,
-    pub(super) name: Vec<u8>,
+    pub(super) name: Name,
     /// A key that the member may write is locked, and one that it only reads may be.
     pub(super) locks: bool,
     pub(super) required: Option<record::Version>,
@@ -65,14 +78,9 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    pub(super) fn new(handle: &Handle, Declared { name, may_write, required }: Declared) -> Self {
-        Self {
-            id: handle.id(Space::User, &name),
-            name,
-            locks: may_write,
-            required,
-            first_found: None,
-        }
+    pub(super) fn new(handle: &Handle, key: &Declared) -> Self {
+        let (id, name) = (handle.id(Space::User, &key.name), Name::from_slice(&key.name));
+        Self { id, name, locks: key.may_write, required: key.required, first_found: None }
     }
 
     /// Whether it requires a version that has only just been written, so that the next may be near.
@@ -101,26 +109,12 @@ pub(super) struct Seniority {
 
 /// How a member's part in attempts has ended, unless it has failed.
 pub(super) enum Ending {
-    Committed(Vec<Certificate>),
+    /// With the certificates that its caller wants, if it has written anything.
+    Committed(Option<Vec<Certificate>>),
     /// A key lacks its required version.
     Changed,
     /// Its function needs other keys, or was too slow. Nothing of it is applied.
     Withdrawn(Seniority),
-}
-
-/// How an attempt treats a member's function.
-#[derive(Clone, Copy)]
-pub(super) struct Terms {
-    /// Whether it runs before any other has written, so that each key has a public version.
-    pub(super) goes_first: bool,
-    /// The most bytes of values that it may write.
-    pub(super) max_written: usize,
-}
-
-impl Default for Terms {
-    fn default() -> Self {
-        Self { goes_first: false, max_written: MAX_TRANSACTION_BYTES }
-    }
 }
 
 /// Only members of one cohort are merged, so that what keeps failing some does not fail the others.
@@ -150,10 +144,9 @@ impl Retries {
 
 pub(super) struct Member {
     pub(super) claims: Vec<Claim>,
-    pub(super) function: Function,
+    pub(super) function: Rc<RefCell<dyn Function>>,
     pub(super) terms: Terms,
     pub(super) term: Term,
-    pub(super) max_held: usize,
     pub(super) seniority: Seniority,
     pub(super) cohort: Cohort,
     /// The deadline of the attempt that it is in, if any.
@@ -184,6 +177,8 @@ pub(super) struct Scheduler {
     taken: Table<Id, ()>,
     wanted: Table<Id, ()>,
     waiting: VecDeque<Member>,
+    /// Whether a task is about to start those that can go on.
+    is_due: bool,
     /// The keys that are locked for those who read them, and until when.
     contended: BTreeMap<Id, Micros>,
 }
@@ -191,7 +186,7 @@ pub(super) struct Scheduler {
 impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
         let (waiting, contended) = Default::default();
-        Self { taken: table(seed), wanted: table(seed), waiting, contended }
+        Self { taken: table(seed), wanted: table(seed), waiting, is_due: false, contended }
     }
 
     /// One stale read fails every member of an attempt, so newcomers must not bring it again.
@@ -228,8 +223,9 @@ impl Scheduler {
         if member.locked().all(|id| self.is_free(id)) {
             self.start(handle, vec![member]);
         } else {
+            let has_priority = member.terms.has_priority;
             self.enqueue(member);
-            self.waiting.rotate_right(handle.has_priority.into());
+            self.waiting.rotate_right(has_priority.into());
         }
     }
 
@@ -242,13 +238,13 @@ impl Scheduler {
         self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, ())));
         let deadline = members.iter().map(|member| member.term.deadline).max().unwrap_or(0);
         members.iter().for_each(|member| member.running_until.set(Some(deadline)));
-        handle.spawn(attempt::run(handle.until(deadline).without_priority(), members));
+        handle.spawn(attempt::run(handle.until(deadline), members));
     }
 
     /// Takes the members that can go on together, and leaves the others in their order.
     fn next_members(&mut self, now: Micros) -> Vec<Member> {
-        let (mut members, mut locked, mut read) =
-            (Vec::<Member>::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut members, mut read) = (Vec::<Member>::new(), BTreeSet::new());
+        let mut locked = Table::<Id, ()>::with_hasher(self.taken.hasher().clone());
         self.wanted.clear();
         for mut member in std::mem::take(&mut self.waiting) {
             self.lock_reads(&mut member, now);
@@ -263,14 +259,17 @@ impl Scheduler {
                     <= MAX_UNLOCKED;
             let must_lock = |claim: &Claim| claim.locks || !has_room && is_new_read(claim);
             let may_join = |claim: &Claim| {
-                !must_lock(claim) || locked.contains(&claim.id) || self.is_free(claim.id)
+                !must_lock(claim) || locked.contains_key(&claim.id) || self.is_free(claim.id)
             };
             if member.commitment.is_given_up() {
                 continue;
             } else if fits && member.claims.iter().all(may_join) {
                 member.claims.iter_mut().for_each(|claim| claim.locks = must_lock(claim));
                 for claim in &member.claims {
-                    if claim.locks { &mut locked } else { &mut read }.insert(claim.id);
+                    match claim.locks {
+                        true => _ = locked.insert(claim.id, ()),
+                        false => _ = read.insert(claim.id),
+                    }
                 }
                 members.push(member);
             } else {
@@ -286,8 +285,19 @@ impl Scheduler {
         if retries.is_empty() && keys.iter().all(|&id| self.is_free(id)) {
             return;
         }
-        self.waiting.extend(retries.last);
-        retries.first.into_iter().rev().for_each(|member| self.waiting.push_front(member));
+        retries.last.into_iter().for_each(|member| self.enqueue(member));
+        let first = retries.first.len();
+        retries.first.into_iter().for_each(|member| self.enqueue(member));
+        self.waiting.rotate_right(first);
+        // Attempts that share a status write end together, and their followers then make one attempt.
+        if !std::mem::replace(&mut self.is_due, true) {
+            let own = handle.clone();
+            handle.spawn(async move { own.with(|it| it.scheduler.start_waiting(&own)) });
+        }
+    }
+
+    fn start_waiting(&mut self, handle: &Handle) {
+        self.is_due = false;
         while let members = self.next_members(handle.now().steady)
             && !members.is_empty()
         {
@@ -300,7 +310,7 @@ impl Scheduler {
 pub(super) async fn submit(
     handle: &Handle,
     mut claims: Vec<Claim>,
-    (function, terms): (Function, Terms),
+    function: Rc<RefCell<dyn Function>>,
     (seniority, commitment): (Seniority, Commitment),
 ) -> Result<Ending, Error> {
     if !handle.may_write() {
@@ -311,14 +321,15 @@ pub(super) async fn submit(
     let places = Places::take(handle, claims.len(), term, &commitment).await?;
     // A change that only the validation finds would leave an abort receipt.
     claims.iter_mut().for_each(|claim| claim.locks |= claim.watches_a_busy_key(handle.now().wall));
-    let needs = Vec::from_iter(BTreeSet::from_iter(claims.iter().map(|claim| claim.need(handle))));
+    let mut needs = SmallVec::<[_; 8]>::from_iter(claims.iter().map(|claim| claim.need(handle)));
+    needs.sort_unstable();
+    needs.dedup();
     let ((caller, ending), running_until) = (oneshot::channel(), Rc::<Cell<_>>::default());
     let member = Member {
         claims,
         function,
-        terms,
+        terms: handle.terms,
         term,
-        max_held: handle.max_held,
         seniority,
         cohort: Cohort::Open,
         running_until: running_until.clone(),

@@ -4,18 +4,19 @@
 //! have changed are read at one instant by themselves, and the next pass shows that the rest held still
 //! around it. So a few hot keys among many cost a few more reads, and only they are ever locked.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::task::{Context, Poll};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures_util::{FutureExt, TryFutureExt, future};
+use futures_util::TryFutureExt;
 
-use super::scheduler::{self, Claim, Function, Shown, Terms};
+use super::scheduler::{self, Claim, Shown};
 use super::{Declared, MAX_TRANSACTION_KEYS, reading};
 use crate::client::{Cause, Operation};
-use crate::composite::executor::{Handle, all};
+use crate::composite::executor::{Handle, Terms, all};
 use crate::composite::held::Held;
 use crate::composite::{Answer, MAX_BYTES};
 use crate::envelope::{Content, Space};
@@ -78,12 +79,12 @@ pub enum Keep {
 }
 
 pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<seen::Seen>, Error> {
-    let held = handle.with(|it| Held::new(handle.max_held, &it.held));
+    let held = handle.with(|it| Held::new(handle.terms.max_held, &it.held));
     let get = async |name: &Vec<u8>| {
         let seen = reading::get(handle, name).await?;
         held.add(&seen.version, handle.now().wall).map(|()| seen)
     };
-    held.in_waves(names.iter().map(get)).await
+    held.in_waves(handle.terms.first_wave(names.len()), names.iter().map(get)).await
 }
 
 /// Equal contents would not show that a key has held still, since a transfer may have been made and
@@ -169,7 +170,7 @@ impl Passes<'_> {
             if changed.is_empty() {
                 break;
             }
-            if pass >= OPTIMISTIC_PASSES && self.handle.is_divisible {
+            if pass >= OPTIMISTIC_PASSES && self.handle.terms.is_divisible {
                 // Its caller can read fewer keys at once, or lock them where their writes are merged.
                 return Err(Cause::Locked.into());
             } else if pass >= OPTIMISTIC_PASSES && self.may_lock(keys) {
@@ -248,16 +249,15 @@ async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, E
     let distinct = BTreeSet::from_iter(names);
     let declared =
         |name: &Vec<u8>| Declared { name: name.clone(), may_write: true, required: None };
-    let claims = distinct.iter().map(|name| Claim::new(handle, declared(name))).collect();
+    let claims = distinct.iter().map(|name| Claim::new(handle, &declared(name))).collect();
     let last = Rc::new(Cell::new(Vec::new()));
     let own = last.clone();
-    let function: Function = Box::new(move |shown| {
-        let changes = vec![None; shown.len()];
-        own.set(shown);
-        future::ready(Ok(Some(changes))).boxed_local()
-    });
-    let terms = Terms { goes_first: true, ..Terms::default() };
-    scheduler::submit(handle, claims, (function, terms), Default::default()).await?;
+    let function = move |_: &mut Context, shown: &[Shown]| {
+        own.set(shown.to_vec());
+        Poll::Ready(Ok(Some(vec![None; shown.len()])))
+    };
+    let handle = handle.on(Terms { goes_first: true, ..handle.terms });
+    scheduler::submit(&handle, claims, Rc::new(RefCell::new(function)), Default::default()).await?;
     let found = BTreeMap::from_iter(distinct.into_iter().zip(last.take()));
     Ok(names.iter().map(|name| found[name].clone()).collect())
 }

@@ -1,7 +1,7 @@
 //! Reads and writes status records. A client has one write of a record under way at a time, which makes
 //! all the edits that have waited for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use futures_channel::oneshot;
@@ -9,8 +9,8 @@ use futures_channel::oneshot;
 use super::groups::{self, Need};
 use super::recovery::{self, housekeeping, in_background};
 use super::sharing::{by_deadline, share};
-use super::turn::{Event, Offer, Turn};
-use crate::client::{Cause, Found, Growth, Operation, Success, Write};
+use crate::client::{Cause, Decision, Found, Growth, Operation, Success, Turn, Write};
+use crate::composite::calls::{Decide, Decider};
 use crate::composite::executor::Handle;
 use crate::envelope::Space;
 use crate::error::Error;
@@ -60,6 +60,7 @@ struct Request {
 /// The client's use of one record.
 #[derive(Default)]
 struct Record {
+    id: Option<Id>,
     shunned_until: Micros,
     /// When a write may next begin a sweep of it.
     next_sweep: Micros,
@@ -81,8 +82,8 @@ pub(super) struct Statuses {
     pub(super) highest: Ballot,
     /// Where its search for a record begins.
     home: u8,
-    ids: BTreeMap<u8, Id>,
-    records: BTreeMap<u8, Record>,
+    /// All 256, once one has been used.
+    records: Vec<Record>,
 }
 
 impl Statuses {
@@ -92,12 +93,15 @@ impl Statuses {
 }
 
 fn with<T>(handle: &Handle, record: u8, action: impl FnOnce(&mut Record) -> T) -> T {
-    handle.with(|it| action(it.statuses.records.entry(record).or_default()))
+    handle.with(|it| {
+        it.statuses.records.resize_with(256, Record::default);
+        action(&mut it.statuses.records[usize::from(record)])
+    })
 }
 
 pub(super) fn id_of(handle: &Handle, record: u8) -> Id {
     let id = || handle.id(Space::Status, &Status::name(record));
-    handle.with(|it| *it.statuses.ids.entry(record).or_insert_with(id))
+    with(handle, record, |it| *it.id.get_or_insert_with(id))
 }
 
 /// An attempt's choice of a record.
@@ -108,7 +112,7 @@ pub(super) struct Choice {
 
 impl Choice {
     /// It lies in one of `groups` if it can, so that the attempt needs no other group.
-    pub(super) fn new(handle: &Handle, groups: &BTreeSet<GroupId>) -> Self {
+    pub(super) fn new(handle: &Handle, groups: &[GroupId]) -> Self {
         let (home, patience) = handle.with(|it| (it.statuses.home, it.pace.patience(0)));
         let is_shunned =
             |&record: &u8| with(handle, record, |it| it.shunned_until > handle.now().steady);
@@ -140,7 +144,7 @@ impl Drop for Choice {
 
 /// Ends once `group` has saved a write.
 pub(super) async fn probe(handle: &Handle, group: GroupId) -> Result<(), Error> {
-    let choice = Choice::new(handle, &BTreeSet::from([group]));
+    let choice = Choice::new(handle, &[group]);
     edit(handle, choice.record, Edit::Flush).await.map(drop)
 }
 
@@ -222,60 +226,54 @@ async fn write_all(handle: Handle, record: u8) {
         it.requests.iter().map(|request| request.deadline).max()
     };
     while let Some(deadline) = with(&handle, record, deadline) {
-        let (handle, (requests, removed, copy)) = (&handle.until(deadline), Default::default());
-        let mut batch = Batch { handle, record, requests, removed, copy };
-        let need = (id_of(handle, record), Need::Writes);
-        match groups::expect(handle, need, batch.write()).await {
-            Ok(certificate) => batch.succeed(certificate.into()),
-            Err(error) => batch.fail(&error.into_not_applied()),
+        let (handle, key) = (handle.until(deadline), id_of(&handle, record));
+        let ((requests, removed, copy), since) = (Default::default(), handle.now().steady);
+        let batch = Batch { handle: handle.clone(), record, requests, removed, copy, since };
+        let batch = Rc::new(RefCell::new(batch));
+        let write = Write { takes_rubbish: true, keeps_promise: true, ..Write::hosted() };
+        let write =
+            Operation::Admitted(Operation::Overdraw(Growth::Create, Box::new(write.into())).into());
+        let saved = handle.host(key, write, Decider::Function(batch.clone()));
+        let saved = groups::expect(&handle, (key, Need::Writes), saved).await;
+        match saved.and_then(|saved| saved.certificate.ok_or(Cause::Locked.into())) {
+            Ok(certificate) => batch.borrow_mut().succeed(certificate.into()),
+            Err(error) => batch.borrow_mut().fail(&error.into_not_applied()),
         }
     }
 }
 
 /// One write of a record. It is housekeeping, since its edits do no harm if they are made twice.
-struct Batch<'a> {
-    handle: &'a Handle,
+struct Batch {
+    handle: Handle,
     record: u8,
     requests: Vec<Request>,
     removed: Vec<Serial>,
     /// What it last tried to save.
     copy: Option<StatusCopy>,
+    /// When its last round began.
+    since: Micros,
 }
 
-impl Batch<'_> {
-    async fn write(&mut self) -> Result<Box<Certificate>, Error> {
-        let terms = |write| {
-            let write = Write { takes_rubbish: true, keeps_promise: true, ..write };
-            Operation::Admitted(Operation::Overdraw(Growth::Create, Box::new(write.into())).into())
-        };
-        let handle = self.handle;
-        let key = id_of(handle, self.record);
-        let mut turn = Turn::start(handle, key, terms);
-        loop {
-            let began = handle.now().steady;
-            let event = turn.next().await?;
-            let time_round = || handle.with(|it| it.pace.time_round(handle.now().steady - began));
-            match event {
-                Event::Offered(offer) => {
-                    if handle.with(|it| it.pace.round == 0) {
-                        time_round();
-                    }
-                    let (ballot, status) = (offer.parent.ballot, self.apply(&offer));
-                    let plaintext = status.plaintext(self.record, ballot);
-                    turn.answer(housekeeping(&plaintext, ballot, handle.now().wall));
-                    self.copy = Some(StatusCopy { origin: ballot, status: status.into() });
-                }
-                Event::Saved(certificate) => {
-                    time_round();
-                    return Ok(certificate);
-                }
-                Event::Lapsed => turn = Turn::start(handle, key, terms),
-            }
+impl Decide for RefCell<Batch> {
+    fn decide(self: Rc<Self>, turn: &Turn) -> Decision {
+        // The ballot is an entry's serial, so nothing before it may have used it.
+        if turn.is_merged {
+            return Decision::Later;
         }
+        let mut batch = self.borrow_mut();
+        let (ballot, now) = (turn.parent.ballot, batch.handle.now());
+        let waited = now.steady - std::mem::replace(&mut batch.since, now.steady);
+        batch.handle.with(|it| (it.pace.round == 0).then(|| it.pace.time_round(waited)));
+        let status = batch.apply(turn);
+        let write = housekeeping(&status.plaintext(batch.record, ballot), ballot, now.wall);
+        batch.copy = Some(StatusCopy { origin: ballot, status: status.into() });
+        write
     }
+}
 
+impl Batch {
     fn take_requests(&mut self) {
-        with(self.handle, self.record, |it| {
+        with(&self.handle, self.record, |it| {
             self.requests.append(&mut it.requests);
             self.removed.append(&mut it.finished);
             it.is_sent = true;
@@ -284,7 +282,7 @@ impl Batch<'_> {
         self.removed.extend(self.requests.iter_mut().filter_map(|request| request.opened.take()));
     }
 
-    fn apply(&mut self, Offer { parent, found, origin, .. }: &Offer) -> Status {
+    fn apply(&mut self, Turn { parent, found, origin, .. }: &Turn) -> Status {
         let (ballot, now) = (parent.ballot, self.handle.now());
         let mut status = match found {
             Found::Absent => Status::default(),
@@ -295,7 +293,7 @@ impl Batch<'_> {
         self.removed.iter().for_each(|&serial| status.remove(serial));
         let highest = self.handle.with(|it| it.statuses.highest);
         let latest = now.wall.max(if highest.era == ballot.era { highest.counter } else { 0 });
-        let mut is_crowded = self.copy.is_some();
+        let mut is_crowded = self.copy.as_ref().is_some_and(|tried| tried.origin != ballot);
         for request in &mut self.requests {
             match &request.edit {
                 Edit::Open { patience, leeway, keys } if !request.caller.is_canceled() => {
@@ -312,14 +310,16 @@ impl Batch<'_> {
             }
         }
         if is_crowded {
-            with(self.handle, self.record, |it| it.shunned_until = now.steady + SHUNNED);
+            with(&self.handle, self.record, |it| it.shunned_until = now.steady + SHUNNED);
         }
         status
     }
 
-    fn succeed(self, certificate: Rc<Certificate>) {
-        let Self { handle, record, requests, copy, .. } = self;
-        let (copy, namespace) = (copy.expect("it has answered"), certificate.key.namespace);
+    fn succeed(&mut self, certificate: Rc<Certificate>) {
+        let (handle, record) = (&self.handle, self.record);
+        let (copy, namespace) =
+            (self.copy.take().expect("it has answered"), certificate.key.namespace);
+        handle.with(|it| it.pace.time_round(handle.now().steady - self.since));
         handle.with(|it| it.statuses.copies.learn(record, &copy));
         // In a namespace with no gateway, what crashed clients leave would fill the record.
         let (now, oldest) = (handle.now(), copy.status.entries().first());
@@ -330,7 +330,7 @@ impl Batch<'_> {
             with(handle, record, |it| it.next_sweep = own.deadline);
             handle.spawn(async move { _ = recovery::sweep_record(&own, record).await });
         }
-        for Request { opened: serial, caller, .. } in requests {
+        for Request { opened: serial, caller, .. } in self.requests.drain(..) {
             let opened = serial.map(|serial| AttemptId { namespace, record, serial });
             let saved = Saved { copy: copy.clone(), certificate: certificate.clone(), opened };
             if let (Err(_), Some(serial)) = (caller.send(Ok(saved)), serial) {
@@ -340,12 +340,12 @@ impl Batch<'_> {
     }
 
     /// The entries that it would have removed are left to a sweep.
-    fn fail(mut self, error: &Error) {
+    fn fail(&mut self, error: &Error) {
         self.take_requests();
         let now = self.handle.now().steady;
-        for request in self.requests {
+        for request in self.requests.drain(..) {
             if (self.handle.deadline..request.deadline).contains(&now) {
-                with(self.handle, self.record, |it| it.requests.push(request));
+                with(&self.handle, self.record, |it| it.requests.push(request));
             } else {
                 _ = request.caller.send(Err(error.clone()));
             }

@@ -14,6 +14,7 @@ use quorate_engine::composite::{
 use quorate_engine::envelope::Content;
 use quorate_engine::error::{Error, Reason};
 use quorate_engine::transactions::id::TransactionId;
+use quorate_engine::transactions::version::MAX_UNLOCKED;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
@@ -128,6 +129,8 @@ pub struct Ledger(Arc<Mutex<Books>>);
 pub struct Books {
     /// Whether values come back, which only a comparison of versions notices.
     pub repeats: bool,
+    /// Whether some declared transactions read more keys than an intent lists, as a gateway's waves do.
+    pub has_waves: bool,
     /// How many times a write's function has run.
     runs: Value,
     pub deadlines: Deadlines,
@@ -374,7 +377,11 @@ impl Caller {
             last.required = Some(self.teller.spawner.watch(self.deadline, key.name.clone()).await?);
             watched = Some(cell(key, &self.read(key, Call::Get).await?));
         }
-        let books = self.books();
+        let is_wave = self.ledger.books().has_waves && self.start.is_multiple_of(2);
+        let idle =
+            |key: usize| Declared { name: vec![key as u8; 17], may_write: false, required: None };
+        declared.extend((0..=MAX_UNLOCKED).filter(|_| is_wave).map(idle));
+        let (books, spawner) = (self.books(), self.teller.spawner.clone().divisible(is_wave));
         let function = move |contents: &mut [Option<Content>]| {
             let old = Vec::from_iter(contents.iter().map(|it| it.clone().map(|it| it.bytes)));
             let new = keys.iter().zip(apply(&books, &keys, &old));
@@ -383,8 +390,7 @@ impl Caller {
             // What was read under the watch must still be there at the commit.
             books.1.notes().operations[0].0.extend(watched);
         };
-        if self.teller.spawner.transact_declared(self.deadline, declared, function).await?.is_none()
-        {
+        if spawner.transact_declared(self.deadline, declared, function).await?.is_none() {
             self.record.take();
         }
         Ok(())

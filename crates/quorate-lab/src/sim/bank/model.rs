@@ -104,6 +104,7 @@ impl Model {
         bank.mix = Kind::mix(&mut env);
         bank.mix.extend(env.chance(0.02).then_some(Kind::Sweep));
         bank.ledger.books().repeats = env.chance(0.3);
+        bank.ledger.books().has_waves = bank.accounts[0].0[0].is_multiple_of(4);
         let open = |user| (bank.open(user, user != 2, env.rng.random()), 0);
         let clients = (0..4).map(open).collect();
         let (stragglers, unknowns) = (env.one_of([0.03, 0.1, 0.2]), env.one_of([0.0, 0.03, 0.15]));
@@ -252,11 +253,12 @@ impl Model {
     fn poll(&mut self, user: usize, mut outputs: Vec<Output>) {
         let (now, mut started) = (self.now(), Vec::new());
         let (executor, life) = &mut self.clients[user];
+        let (writer, mut woken) = (*life << 8 | user as Writer, Vec::new());
         self.bank.run(user, now, executor, |token, id, operation, deadline| {
-            let writer = *life << 8 | user as Writer;
-            let operation = self.registers.start(writer, id, operation, deadline);
+            let operation = self.registers.start((writer, token), id, operation, deadline);
             started.push(Box::new(Running { waiter: (user, *life, token), operation }));
         });
+        executor.woken(|id| woken.push(id));
         executor.sift(&mut outputs, |_| ());
         self.bank.sift(&mut self.env, user, now, executor);
         let wake = [executor.next_wake(), self.bank.next_wake(user)].into_iter().flatten().min();
@@ -264,6 +266,10 @@ impl Model {
             && self.polls.insert((wake, user))
         {
             self.after(wake - now.steady, Event::Poll(user));
+        }
+        for id in woken {
+            self.registers.wake(writer, id);
+            self.unpark(id);
         }
         started.into_iter().for_each(|running| self.schedule(running));
     }
@@ -325,7 +331,8 @@ impl Model {
             self.registers.repeat(operation);
         }
         self.registers.shows_undecided = self.env.chance(0.5);
-        let next = match self.registers.step(operation, now, has_times.then_some(times)) {
+        let executor = &mut self.clients[waiter.0].0;
+        let next = match self.registers.step(operation, now, has_times.then_some(times), executor) {
             Progress::Ended(result) => Event::End(*waiter, result),
             Progress::Moved => Event::Step(running),
             Progress::Blocked(until) => {

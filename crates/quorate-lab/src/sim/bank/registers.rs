@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_engine::client::{
-    Cause, Decision, Failure, Found, Growth, Operation, Source, Success, Times, Turn, Write,
+    Cause, Decision, Failure, Found, Growth, Host, Operation, Source, Success, Times, Token, Turn,
+    Write,
 };
 use quorate_engine::transactions::plaintext::Plaintext;
 use quorate_protocol::certificate::Certificate;
@@ -90,6 +91,7 @@ enum Stage {
 /// An operation that is under way.
 pub struct Running {
     pub writer: Writer,
+    pub token: Token,
     pub id: Id,
     pub deadline: Micros,
     number: u64,
@@ -210,7 +212,7 @@ impl Registers {
 
     pub fn start(
         &mut self,
-        writer: Writer,
+        (writer, token): (Writer, Token),
         id: Id,
         operation: Operation,
         deadline: Micros,
@@ -220,7 +222,12 @@ impl Registers {
         if matches!(operation, Operation::Write(_)) {
             self.key(id).writes.insert((writer, number));
         }
-        Running { writer, id, deadline, number, operation, growth, stage: Stage::Queued }
+        Running { writer, token, id, deadline, number, operation, growth, stage: Stage::Queued }
+    }
+
+    /// Has the writer's pending function for the key called again at its next step.
+    pub fn wake(&mut self, writer: Writer, id: Id) {
+        *self.wakes.entry((writer, id)).or_default() += 1;
     }
 
     /// Ends an operation for its client, which leaves no turn. A write that it has sent may still
@@ -263,9 +270,15 @@ impl Registers {
     }
 
     /// Takes an operation's next step. Without `times`, its client's clock is too far off.
-    pub fn step(&mut self, running: &mut Running, now: Now, times: Option<Times>) -> Progress {
+    pub fn step(
+        &mut self,
+        running: &mut Running,
+        now: Now,
+        times: Option<Times>,
+        host: &mut dyn Host,
+    ) -> Progress {
         let ended = match running.operation {
-            Operation::Write(_) => match self.write(running, now, times) {
+            Operation::Write(_) => match self.write(running, now, times, host) {
                 Ok(Ok(success)) => Ok(success),
                 Ok(Err(progress)) => return progress,
                 Err(cause) => Err(cause),
@@ -297,7 +310,7 @@ impl Registers {
                 success.found = top.plaintext.map(Vec::from);
             }
             Operation::Clock(_) => _ = times.ok_or(SKEW)?,
-            Operation::Wake => *self.wakes.entry((running.writer, running.id)).or_default() += 1,
+            Operation::Wake => self.wake(running.writer, running.id),
             Operation::NextBallot => {
                 let lead = self.leads.get(&running.writer).unwrap_or(&0);
                 success.ballot = Some(Ballot::at(Era::FIRST, now.wall + lead));
@@ -315,6 +328,7 @@ impl Registers {
         running: &mut Running,
         now: Now,
         times: Option<Times>,
+        host: &mut dyn Host,
     ) -> Result<Result<Success, Progress>, Cause> {
         let (horizon, watermark, turn) = (self.horizon, self.watermark, self.turn);
         let (since, earlier) = (now.steady, times.map_or(0, |times| times.earlier));
@@ -364,7 +378,7 @@ impl Registers {
             Stage::Offered(offer, woken) => {
                 let since = if woken.is_some() { offer.since } else { since };
                 let (offer, woken) = (Offer { since, ..offer.clone() }, *woken);
-                return self.decide(running, (offer, woken), now, times);
+                return self.decide(running, (offer, woken), now, times, host);
             }
             Stage::Sent(offer, top, purpose) => {
                 let (found, top) = (offer.parent.plaintext.clone().map(Vec::from), top.clone());
@@ -398,6 +412,7 @@ impl Registers {
         (offer, woken): (Offer, Option<u64>),
         now: Now,
         times: Option<Times>,
+        host: &mut dyn Host,
     ) -> Result<Result<Success, Progress>, Cause> {
         let Offer { ballot, parent: ref top, is_decided, watermark, earlier, .. } = offer;
         let wakes = Some(self.wakes.get(&(running.writer, running.id)).copied().unwrap_or(0));
@@ -405,6 +420,7 @@ impl Registers {
         if woken == wakes && now.steady < until {
             return Ok(Err(Progress::Blocked(until)));
         }
+        let token = running.token;
         let is_settled = is_decided && ballot.is_prepared();
         let (write, missing_under) =
             (top.hashed(running.id), top.plaintext.is_none().then_some(offer.horizon));
@@ -426,7 +442,7 @@ impl Registers {
         let decision = if woken == wakes {
             Decision::Pending
         } else {
-            running.write().decide(&mut (), 0, &turn)
+            running.write().decide(host, token, &turn)
         };
         let discard_after =
             if top.plaintext.is_some() { top.discard_after } else { Some(now.wall) };

@@ -1,13 +1,12 @@
 //! An attempt's later rounds: it locks, validates and commits. It waits for no other attempt in them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::pin::pin;
+use std::rc::Rc;
 
-use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
 
-use super::gather::{Keeping, Prepare, body_of};
+use super::gather::{Keeping, body_of};
 use super::{Halt, Key, Owner, Part};
 use crate::client::{Cause, Decision};
 use crate::composite::executor::all;
@@ -15,7 +14,7 @@ use crate::composite::transaction::groups::{self, Need};
 use crate::composite::transaction::reading::{self, UNKNOWN_TIMES};
 use crate::composite::transaction::recovery::{receipt_stamp, resolver};
 use crate::composite::transaction::status::{self, Edit};
-use crate::composite::transaction::turn::Event;
+use crate::composite::turn::{Event, Turn};
 use crate::envelope::Space;
 use crate::error::{Error, ErrorKind};
 use crate::transactions::attempt::{Attempt, AttemptStep, Prepared};
@@ -37,21 +36,18 @@ fn blame(key: Id) -> impl Fn(Error) -> Halt {
 }
 
 impl Owner {
-    /// Whether the members have written nothing, and what they were shown has held at one instant.
+    /// Whether what the members were shown has held at one instant. Every key must [be idle](Key::is_idle).
     pub(super) async fn is_confirmed_without_locks(&self) -> bool {
-        let is_read = |key: &Key| {
-            let is_decided = key.found().prepare.iter().all(|it| it.parent.is_decided);
-            key.change.is_none() && is_decided && !key.found().has_expired()
-        };
-        let holds = async |(&id, key): (&Id, &Key)| {
-            if self.keys.len() == 1 && key.found().is_certain() {
+        let holds = async |key: &Key| {
+            let id = key.id;
+            if self.keys.0.len() == 1 && key.found().is_certain() {
                 return true;
             }
             let later = Box::pin(reading::validate(&self.handle, id)).await.ok().flatten();
             later.is_some_and(|later| key.found().premise(id).is_confirmed_by(&later))
         };
         let all_hold = async { Ok(!join_all(self.keys.iter().map(holds)).await.contains(&false)) };
-        self.keys.values().all(is_read) && matches!(self.unless_stalled(all_hold).await, Ok(true))
+        matches!(self.unless_stalled(pin!(all_hold)).await, Ok(true))
     }
 
     /// Gives the certificate of the decision.
@@ -59,12 +55,12 @@ impl Owner {
         &mut self,
         id: AttemptId,
         opened: &StatusCopy,
-    ) -> Result<Certificate, Halt> {
-        let (attempt, prepares) = self.plan(id, opened);
+    ) -> Result<Rc<Certificate>, Halt> {
+        let (attempt, turns) = self.plan(id, opened);
         let (mut attempt, began) = (RefCell::new(attempt), self.handle.now().steady);
         let was_unloaded = self.handle.with(|it| it.admission.is_unloaded());
         let mut answers = self.ask(id, attempt.get_mut());
-        let mut result = self.lock_all(&attempt, prepares).await;
+        let mut result = self.lock_all(&attempt, turns).await;
         let attempt = attempt.get_mut();
         if result.is_ok() {
             if attempt.must_ask_again() {
@@ -75,6 +71,7 @@ impl Owner {
         if result.is_ok() {
             result = self.validate(attempt).await;
         }
+        self.keys.0.iter_mut().for_each(|key| drop(key.take_turn()));
         let result = match result {
             Ok(()) => self.decide(id, attempt).await,
             Err(halt) => Err(halt),
@@ -117,83 +114,115 @@ impl Owner {
         }
     }
 
-    fn plan(&mut self, id: AttemptId, opened: &StatusCopy) -> (Attempt, Vec<(Id, Prepare)>) {
-        let (mut locked, mut unlocked, mut prepares) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let read = self.keys.values().filter(|key| !key.claim.locks).count();
+    /// The prepared keys that it validates in place of locking them.
+    fn spared(&self) -> Vec<Id> {
+        let room = MAX_UNLOCKED - self.keys.iter().filter(|key| !key.locks).count();
         // A delete must be saved even there, or it would end no unknown write.
         let stays_missing = |key: &&Key| {
-            key.claim.locks && self.why_unlockable(&key.claim).is_some() && key.change.is_none()
+            key.locks && self.why_unlockable(&key.id).is_some() && key.change.is_none()
         };
-        let spared = self.keys.values().filter(stays_missing).take(MAX_UNLOCKED - read);
-        let spared = Vec::from_iter(spared.map(|key| key.claim.id));
-        for (&id, Key { found, change, .. }) in &mut self.keys {
+        let mut spared =
+            Vec::from_iter(self.keys.iter().filter(stays_missing).take(room).map(|key| key.id));
+        // Their turns keep writers out until the validation, which a member that keeps failing does not rely on.
+        let members =
+            self.members.iter().filter(|it| !matches!(it.1, Part::Changed(_))).map(|it| &it.0);
+        let has_failed = self.most(|it| it.failures) > 0;
+        let merged = members.filter(|it| it.terms.is_divisible && !has_failed);
+        let claimed = merged.flat_map(|member| &member.claims).map(|claim| &self.keys[&claim.id]);
+        let idle =
+            Vec::from_iter(claimed.filter(|key| key.is_idle() && key.has_turn() == Some(true)));
+        if idle.len() > MAX_UNLOCKED {
+            spared.extend(idle.iter().map(|key| key.id));
+            spared.sort_unstable();
+        }
+        spared
+    }
+
+    /// Also gives each key that it locks, with its turn.
+    fn plan(&mut self, id: AttemptId, opened: &StatusCopy) -> (Attempt, Vec<(Id, Option<Turn>)>) {
+        let (spared, mut unlocked) = (self.spared(), Vec::new());
+        let (mut locked, mut turns) =
+            (Vec::with_capacity(self.keys.0.len()), Vec::with_capacity(self.keys.0.len()));
+        for Key { id, found, change, .. } in &mut self.keys.0 {
             let found = found.as_mut().expect("each key of a member has been found");
-            let Some(prepare) = found.prepare.take().filter(|_| !spared.contains(&id)) else {
-                unlocked.push(found.premise(id));
+            let Some(prepare) =
+                found.prepare.as_mut().filter(|_| spared.binary_search(id).is_err())
+            else {
+                unlocked.push(found.premise(*id));
                 continue;
             };
-            let (ballot, version) = (prepare.parent.ballot, found.version.clone());
-            locked.insert(
-                id,
+            let (ballot, version) = (prepare.ballot, found.version.clone());
+            locked.push((
+                *id,
                 Prepared { ballot, version, is_live: found.is_live, change: change.take() },
-            );
-            prepares.push((id, prepare));
+            ));
+            turns.push((*id, prepare.turn.take()));
         }
-        (Attempt::new((id, opened), locked, unlocked, self.deadlines.own), prepares)
+        (Attempt::new((id, opened), locked, unlocked, self.deadlines.own), turns)
     }
 
     async fn lock_all(
         &mut self,
         attempt: &RefCell<Attempt>,
-        prepares: Vec<(Id, Prepare)>,
+        turns: Vec<(Id, Option<Turn>)>,
     ) -> Result<(), Halt> {
         if matches!(attempt.borrow().step(), AttemptStep::Answer(_)) {
             return Err(Halt::Aborted);
         }
-        let lock = async |(key, prepare)| {
-            let saved = self.lock(attempt, key, prepare).await.map_err(blame(key))?;
-            Ok((key, saved.ok_or(Halt::Conflict)?))
-        };
-        for (key, certificate) in self.unless_stalled(all(prepares.into_iter().map(lock))).await? {
+        let lock = |(key, turn)| self.lock(attempt, &self.keys[&key], turn);
+        let saved = self.unless_stalled(pin!(all(turns.into_iter().map(lock)))).await?;
+        let is_wanted = self.members.iter().any(|(member, _)| member.terms.wants_certificates);
+        for (key, certificate) in saved {
             attempt.borrow_mut().saved_intent(key);
-            self.keys.entry(key).and_modify(|key| key.certificate = Some(*certificate));
+            if is_wanted {
+                self.keys[&key].certificate = Some(certificate);
+            }
         }
         Ok(())
     }
 
-    /// Saves a key's intent. It gives nothing if the key has changed since it was prepared.
+    /// Saves a key's intent, unless the key has changed since it was prepared.
     async fn lock(
         &self,
         attempt: &RefCell<Attempt>,
-        key: Id,
-        Prepare { body: first, turn, .. }: Prepare,
-    ) -> Result<Option<Box<Certificate>>, Error> {
-        let (handle, name) = (&self.handle, &self.keys[&key].claim.name);
-        let new_turn = || self.turn(key, Keeping::Never);
+        key: &Key,
+        turn: Option<Turn>,
+    ) -> Result<(Id, Box<Certificate>), Halt> {
+        let (handle, id, name) = (&self.handle, key.id, &key.name[..]);
+        let new_turn = || self.turn(id, Keeping::Never);
         let (mut is_offered, mut turn) = (turn.is_some(), turn.unwrap_or_else(new_turn));
         loop {
             if std::mem::take(&mut is_offered) {
-                let Some((ballot, intent)) = attempt.borrow().intent(key) else { return Ok(None) };
-                let (name, body) = (Bytes::copy_from_slice(name), Body::Intent(intent.into()));
-                let (intent, wall) =
-                    (Plaintext { space: Space::User, name, body }, handle.now().wall);
-                let write =
-                    writes::replacement(&intent, ballot, Goal::Update, Purpose::Effect, wall);
+                let (ballot, intent) = attempt.borrow().intent(id).ok_or(Halt::Conflict)?;
+                let intent =
+                    Plaintext { space: Space::User, name, body: Body::Intent(intent.into()) };
+                let write = writes::replacement(
+                    &intent,
+                    ballot,
+                    Goal::Update,
+                    Purpose::Effect,
+                    handle.now().wall,
+                );
                 turn.answer(Decision::Write(write));
             }
-            match groups::expect(handle, (key, Need::Writes), turn.next()).await? {
-                Event::Saved(certificate) => return Ok(Some(certificate)),
+            let event = groups::expect(handle, (id, Need::Writes), turn.next()).await;
+            match event.map_err(blame(id))? {
+                Event::Saved(certificate) => return Ok((id, certificate)),
                 Event::Lapsed => turn = new_turn(),
                 Event::Offered(offer) => {
-                    let mut body = body_of(name, &offer)?;
-                    if body == first {
-                        body = Body::Plain(self.keys[&key].found().version.clone());
+                    let (mut body, found) =
+                        (body_of(name, &offer).map_err(blame(id))?, key.found());
+                    let plain = Body::Plain(found.version.clone());
+                    let first =
+                        found.prepare.as_ref().and_then(|it| it.lock.as_deref()).unwrap_or(&plain);
+                    if body == *first {
+                        body = plain;
                     } else {
                         self.note_rival();
                     }
                     let (ballot, mut attempt) = (offer.parent.ballot, attempt.borrow_mut());
                     handle
-                        .with(|it| attempt.prepared_again(key, ballot, &body, &it.statuses.copies));
+                        .with(|it| attempt.prepared_again(id, ballot, &body, &it.statuses.copies));
                     is_offered = true;
                 }
             }
@@ -207,7 +236,7 @@ impl Owner {
         };
         let (handle, clock) = (&self.handle, &mut self.deadlines.clock);
         let mut times = UNKNOWN_TIMES;
-        if let (&Some(deadline), Some(&key)) = (deadline, self.keys.keys().next()) {
+        if let (&Some(deadline), Some(&Key { id: key, .. })) = (deadline, self.keys.0.first()) {
             times = clock.against(handle, key, deadline).await.unwrap_or(times);
             if !times.is_before(deadline) {
                 return Err(Halt::Overdue);
@@ -231,7 +260,7 @@ impl Owner {
                 false => Err(Halt::Disturbed(premise.key)),
             }
         };
-        let later = self.unless_stalled(all(unlocked.iter().map(check))).await?;
+        let later = self.unless_stalled(pin!(all(unlocked.iter().map(check)))).await?;
         // An attempt that has disclosed no id leaves no receipt.
         if self.writers().any(|member| member.commitment.is_given_up()) {
             return Err(Halt::GivenUp);
@@ -244,7 +273,7 @@ impl Owner {
         self.members.iter().filter(|(_, part)| *part == Part::Writes).map(|(member, _)| member)
     }
 
-    async fn decide(&self, id: AttemptId, attempt: &mut Attempt) -> Result<Certificate, Halt> {
+    async fn decide(&self, id: AttemptId, attempt: &mut Attempt) -> Result<Rc<Certificate>, Halt> {
         // A caller that has given up has been told that nothing was applied.
         if self.writers().any(|member| !member.commitment.begin(TransactionId::Attempt(id))) {
             return Err(Halt::GivenUp);
@@ -254,13 +283,11 @@ impl Owner {
             status::edit(handle, id.record, Edit::Commit(id.serial)).await.map_err(unknown)?;
         attempt.saved_commit(saved.copy.clone(), &resolver(handle, &saved));
         if attempt.step() == AttemptStep::ReadReceipt {
-            let stamp = receipt_stamp(handle, id).await.map_err(unknown)?;
+            let stamp = Box::pin(receipt_stamp(handle, id)).await.map_err(unknown)?;
             attempt.read_receipt(stamp, &resolver(handle, &saved));
         }
         match attempt.step() {
-            AttemptStep::Answer(Resolution::Committed) => {
-                Ok(Certificate::clone(&saved.certificate))
-            }
+            AttemptStep::Answer(Resolution::Committed) => Ok(saved.certificate),
             AttemptStep::Answer(Resolution::Aborted) => Err(Halt::Aborted),
             _ => Err(unknown(Cause::Forgotten.into())),
         }

@@ -1,9 +1,11 @@
 //! Runs the members' functions in order, each on what the earlier ones have left.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
+use smallvec::SmallVec;
 
 use super::{Key, Owner, Part};
 use crate::client::Operation;
@@ -15,7 +17,7 @@ use crate::transactions::version::{Change, MAX_UNLOCKED, Premise, Stamp, Version
 use crate::transactions::writes;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::map::GroupId;
-use quorate_protocol::record::MAX_VALUE;
+use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::Micros;
 
 /// For each group that is full, why no value may grow there.
@@ -34,8 +36,7 @@ fn size(content: &Option<Content<Bytes>>) -> usize {
 fn grows(name: &[u8], old: &Version, new: &Change) -> bool {
     let new = old.changed(Ballot::ZERO, new.clone());
     new.content.is_some()
-        && (matches!(old.stamp, Stamp::Missing(_))
-            || writes::grows(&Bytes::copy_from_slice(name), old, &new))
+        && (matches!(old.stamp, Stamp::Missing(_)) || writes::grows(name, old, &new))
 }
 
 impl Key {
@@ -43,7 +44,7 @@ impl Key {
         let found = self.found();
         let (mut version, public) = match (&self.change, &found.prepare) {
             (Some(change), Some(prepare)) => {
-                (found.version.changed(prepare.parent.ballot, change.clone()), None)
+                (found.version.changed(prepare.ballot, change.clone()), None)
             }
             (Some(_), None) => unreachable!("a key that is written has been prepared"),
             (None, _) => (
@@ -55,6 +56,10 @@ impl Key {
         let expired_at = found.version.deadline().filter(|_| !found.is_live);
         version.script_time = version.script_time.max(expired_at);
         Shown { version, public }
+    }
+
+    fn is_full(&self) -> bool {
+        self.found.iter().flat_map(|it| &it.prepare).any(|it| it.is_full)
     }
 
     fn lacks(&self, claim: &Claim) -> bool {
@@ -69,14 +74,18 @@ impl Owner {
     /// Together they get half of the attempt's patience, so that one whose caller is slow does not cost
     /// them all their turns.
     pub(super) async fn run_functions(&mut self) {
-        self.check_room().await;
+        if self.keys.iter().any(Key::is_full) {
+            Box::pin(self.check_room()).await;
+        }
         let end = self.handle.deadline.min(self.handle.now().steady + self.patience / 2);
-        for (mut member, _) in std::mem::take(&mut self.members) {
-            let changed = member.claims.iter().find(|claim| self.keys[&claim.id].lacks(claim));
+        let room = Vec::with_capacity(self.members.len());
+        for (mut member, _) in std::mem::replace(&mut self.members, room) {
+            let mut watches = member.claims.iter().filter(|claim| claim.required.is_some());
+            let changed = watches.find(|claim| self.keys[&claim.id].lacks(claim));
             if let Some(key) = changed.map(|claim| &self.keys[&claim.id]) {
                 match key.change.is_none() && key.found().is_certain() {
                     true => _ = member.caller.send(Ok(Ending::Changed)),
-                    false => self.members.push((member, Part::Changed(key.claim.id))),
+                    false => self.members.push((member, Part::Changed(key.id))),
                 }
                 continue;
             }
@@ -101,8 +110,8 @@ impl Owner {
         member: &mut Member,
         end: Micros,
     ) -> Result<Part, Result<Ending, Error>> {
-        let shown = member.claims.iter().map(|claim| self.keys[&claim.id].shown());
-        let function = (member.function)(shown.collect());
+        let shown = Vec::from_iter(member.claims.iter().map(|claim| self.keys[&claim.id].shown()));
+        let function = poll_fn(|context| member.function.borrow_mut().poll(context, &shown));
         let changes = match select(function, self.handle.sleep_until(end)).await {
             Either::Left((decision, _)) => decision.map_err(|it| Err(Error::NotApplied(it)))?,
             Either::Right(_) => {
@@ -113,26 +122,28 @@ impl Owner {
         };
         let changes =
             member.claims.iter().zip(changes.ok_or(Ok(Ending::Withdrawn(member.seniority)))?);
-        let changes = Vec::from_iter(changes.filter_map(|(claim, change)| Some((claim, change?))));
+        let changes = SmallVec::<[_; 8]>::from_iter(
+            changes.filter_map(|(claim, change)| Some((claim, change?))),
+        );
         let bytes: usize = changes.iter().map(|(_, change)| size(&change.content)).sum();
         if bytes > member.terms.max_written {
             return Err(Err(Error::NotApplied(Reason::TransactionTooLarge)));
         }
         for (claim, change) in &changes {
-            if let Some(error) = self.shortage(claim)
+            if let Some(error) = self.shortage(&claim.id)
                 && grows(&claim.name, &self.keys[&claim.id].found().version, change)
             {
                 return Err(Err(error.clone()));
             }
         }
-        let created = changes.iter().find_map(|it| self.why_unlockable(it.0));
+        let created = changes.iter().find_map(|it| self.why_unlockable(&it.0.id));
         let excess = self.why_too_many(member.claims.iter()).filter(|_| !changes.is_empty());
         if let Some(error) = created.or(excess).filter(|_| !self.frees_enough(member, &changes)) {
             return Err(Err(error.clone()));
         }
         let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
         for (claim, change) in changes {
-            let key = self.keys.get_mut(&claim.id).expect("it has the keys of its members");
+            let key = &mut self.keys[&claim.id];
             key.change = Some(match key.change.take() {
                 Some(earlier) => change.after(earlier),
                 None => change,
@@ -156,9 +167,9 @@ impl Owner {
 
     /// Asks the client why groups were full at the prepares, which takes no round.
     async fn check_room(&mut self) {
-        let is_full = |key: &Key| key.found.iter().flat_map(|it| &it.prepare).any(|it| it.is_full);
-        let full = self.keys.iter().filter(|(_, key)| is_full(key));
-        for (group, key) in BTreeMap::from_iter(full.map(|(id, _)| (self.handle.group_of(id), *id)))
+        let full = self.keys.iter().filter(|key| key.is_full());
+        for (group, key) in
+            BTreeMap::from_iter(full.map(|key| (self.handle.group_of(&key.id), key.id)))
         {
             let check = Operation::Admitted(Box::new(Operation::CheckRoom));
             self.shortages.extend(self.handle.start(key, check).await.err().map(|it| (group, it)));
@@ -166,17 +177,17 @@ impl Owner {
     }
 
     /// Locking a key that has no write would leave a tombstone, for which a full namespace has no room.
-    pub(super) fn why_unlockable(&self, claim: &Claim) -> Option<&Error> {
-        let stamp = || self.keys[&claim.id].found().version.stamp;
-        self.shortage(claim).filter(|_| matches!(stamp(), Stamp::Missing(_)))
+    pub(super) fn why_unlockable(&self, key: &Id) -> Option<&Error> {
+        let stamp = || self.keys[key].found().version.stamp;
+        self.shortage(key).filter(|_| matches!(stamp(), Stamp::Missing(_)))
     }
 
     /// The same, if more of these keys must stay unlocked than one attempt can leave so.
     fn why_too_many<'a>(&self, claims: impl Iterator<Item = &'a Claim> + Clone) -> Option<&Error> {
-        let is_locked = |it: &&Claim| self.keys[&it.id].claim.locks;
+        let is_locked = |it: &&Claim| self.keys[&it.id].locks;
         self.shortages.first_key_value()?;
-        let error = claims.clone().filter(is_locked).find_map(|it| self.why_unlockable(it))?;
-        let unlocked = claims.filter(|it| !is_locked(it) || self.why_unlockable(it).is_some());
+        let error = claims.clone().filter(is_locked).find_map(|it| self.why_unlockable(&it.id))?;
+        let unlocked = claims.filter(|it| !is_locked(it) || self.why_unlockable(&it.id).is_some());
         (BTreeSet::from_iter(unlocked.map(|it| it.id)).len() > MAX_UNLOCKED).then_some(error)
     }
 
@@ -184,7 +195,7 @@ impl Owner {
     fn frees_enough(&self, member: &Member, changes: &[(&Claim, Change)]) -> bool {
         let deleted = changes.iter().filter(|(_, change)| change.content.is_none());
         let freed = deleted.map(|(claim, _)| size(&self.keys[&claim.id].found().version.content));
-        let missing = member.claims.iter().filter(|it| self.why_unlockable(it).is_some());
+        let missing = member.claims.iter().filter(|it| self.why_unlockable(&it.id).is_some());
         freed.sum::<usize>() >= missing.map(|it| TOMBSTONE_BYTES + it.name.len()).sum()
     }
 
@@ -195,7 +206,9 @@ impl Owner {
     }
 
     /// Why the key may not grow. What the attempt itself adds is refused by no client, since it is given back.
-    pub(super) fn shortage(&self, claim: &Claim) -> Option<&Error> {
-        self.shortages.get(&self.handle.group_of(&claim.id))
+    fn shortage(&self, key: &Id) -> Option<&Error> {
+        self.shortages
+            .first_key_value()
+            .and_then(|_| self.shortages.get(&self.handle.group_of(key)))
     }
 }

@@ -1,18 +1,16 @@
 //! An attempt's first round: it saves its entry, prepares the keys that it may lock, and gets the others.
 
 use std::cell::Cell;
+use std::pin::pin;
 
 use futures_util::future::try_join;
 
 use super::{Halt, Key, Owner};
 use crate::client::{self, Growth, Operation, Write};
-use crate::composite::executor::all;
-use crate::composite::held::FEW_KEYS;
 use crate::composite::transaction::groups::{self, Need};
-use crate::composite::transaction::scheduler::Claim;
 use crate::composite::transaction::status::{self, Edit};
-use crate::composite::transaction::turn::{Event, Offer, Turn};
 use crate::composite::transaction::{reading, version_under};
+use crate::composite::turn::{Event, Offer, Turn};
 use crate::envelope::Space;
 use crate::error::{Error, ErrorKind, Reason};
 use crate::transactions::cleanup::Cleanup;
@@ -39,8 +37,12 @@ pub(super) struct Found {
 }
 
 pub(super) struct Prepare {
-    pub(super) parent: Parent,
-    pub(super) body: Body,
+    pub(super) ballot: Ballot,
+    /// As in its [`Parent`].
+    pub(super) is_decided: bool,
+    is_settled: bool,
+    /// The parent's body, if that is an intent.
+    pub(super) lock: Option<Box<Body>>,
     pub(super) is_full: bool,
     /// Absent if the attempt has left its turn, and must prepare the key again to lock it.
     pub(super) turn: Option<Turn>,
@@ -59,15 +61,27 @@ pub(super) enum Keeping {
 }
 
 impl Key {
-    pub(super) fn take_in(&mut self, found: Result<Found, Error>) {
+    pub(super) fn take_in(&mut self, found: Result<Box<Found>, Box<Halt>>) {
         match found {
             Ok(found) => self.found = Some(found),
-            Err(error) => self.fault = Some(error.into()),
+            Err(fault) => self.fault = Some(fault),
         }
     }
 }
 
 impl Found {
+    /// The version under an intent is left to the caller.
+    fn offered(name: &[u8], offer: &Offer) -> Result<Box<Self>, Error> {
+        let (version, lock) = match body_of(name, offer)? {
+            Body::Plain(version) => (version, None),
+            locked => (Version::missing(Default::default()), Some(Box::new(locked))),
+        };
+        let Parent { ballot, is_decided, is_settled, watermark, .. } = offer.parent;
+        let prepare =
+            Prepare { ballot, is_decided, is_settled, lock, is_full: offer.is_full, turn: None };
+        Ok(Box::new(Self { version, is_live: false, watermark, prepare: Some(prepare) }))
+    }
+
     pub(super) fn premise(&self, key: Id) -> Premise {
         let Self { is_live: was_live, watermark, .. } = *self;
         Premise { key, stamp: self.version.stamp, was_live, watermark }
@@ -80,7 +94,7 @@ impl Found {
 
     /// Whether the key surely held it at some time during the attempt, even if that writes nothing.
     pub(super) fn is_certain(&self) -> bool {
-        let is_settled = |it: &Prepare| it.parent.is_settled && matches!(it.body, Body::Plain(_));
+        let is_settled = |it: &Prepare| it.is_settled && it.lock.is_none();
         self.prepare.as_ref().is_none_or(is_settled) && !self.has_expired()
     }
 }
@@ -98,7 +112,7 @@ impl Owner {
     pub(super) async fn gather(&mut self, record: u8) -> Result<(AttemptId, StatusCopy), Halt> {
         let id = Cell::new(None);
         let gathered = {
-            let locked = self.keys.iter().filter(|(_, key)| key.claim.locks).map(|(id, _)| *id);
+            let locked = self.keys.iter().filter(|key| key.locks).map(|key| key.id);
             // An earlier attempt may have passed its limit, as one that locks many keys over a slow link does.
             let left = self.handle.deadline.saturating_sub(self.began.steady).min(LONGEST_LEEWAY);
             let leeway = if self.most(|it| it.failures) > 0 { left } else { self.patience };
@@ -109,39 +123,40 @@ impl Owner {
                 id.set(saved.opened);
                 Ok((saved.opened.ok_or(Halt::Conflict)?, saved.copy))
             };
-            self.unless_stalled(try_join(open, self.find_all())).await
+            let first_wave = self.first_wave();
+            let keeping =
+                if first_wave.is_some() { Keeping::Never } else { Keeping::UnlessCongested };
+            let found =
+                self.held.in_waves(first_wave, self.keys.iter().map(|key| self.find(key, keeping)));
+            self.unless_stalled(pin!(try_join(open, found))).await
         };
         self.cleanup = id.get().map(|id| Cleanup::by_owner(id, &[], false));
         let (opened, found) = gathered?;
-        self.keys.values_mut().zip(found).for_each(|(key, found)| key.take_in(found));
-        Box::pin(self.regain_turns()).await?;
+        self.keys.0.iter_mut().zip(found).for_each(|(key, found)| key.take_in(found));
+        let busy = self.busy_keys();
+        if !busy.is_empty() || self.first_wave().is_some() {
+            Box::pin(self.regain_turns(busy)).await?;
+        }
         Ok(opened)
     }
 
-    /// Whether it must learn its values' sizes from a few. Many small members go at once, as they would by
+    /// Present if it must learn its values' sizes from a few. Many small members go at once, as they would by
     /// themselves.
-    pub(super) fn has_waves(&self) -> bool {
-        self.held.has_limit() && self.members.iter().any(|(it, _)| it.claims.len() > FEW_KEYS)
-    }
-
-    async fn find_all(&self) -> Result<Vec<Result<Found, Error>>, Halt> {
-        let has_waves = self.has_waves();
-        let keeping = if has_waves { Keeping::Never } else { Keeping::UnlessCongested };
-        let steps = self.keys.values().map(|key| self.find(&key.claim, keeping));
-        if has_waves { self.held.in_waves(steps).await } else { all(steps).await }
+    fn first_wave(&self) -> Option<usize> {
+        self.members.iter().filter_map(|(it, _)| it.terms.first_wave(it.claims.len())).min()
     }
 
     /// If this key alone is to blame for a failure, the attempt goes on.
     pub(super) async fn find(
         &self,
-        claim: &Claim,
+        key: &Key,
         keeping: Keeping,
-    ) -> Result<Result<Found, Error>, Halt> {
-        let found = match claim.locks {
-            true => self.prepare(claim, keeping).await,
-            false => Box::pin(reading::get(&self.handle, &claim.name)).await.map(|seen| {
+    ) -> Result<Result<Box<Found>, Box<Halt>>, Halt> {
+        let found = match key.locks {
+            true => self.prepare(key, keeping).await,
+            false => Box::pin(reading::get(&self.handle, &key.name)).await.map(|seen| {
                 let (version, is_live, watermark) = (seen.version, seen.is_live, seen.watermark);
-                Found { version, is_live, watermark, prepare: None }
+                Box::new(Found { version, is_live, watermark, prepare: None })
             }),
         };
         match &found {
@@ -153,7 +168,7 @@ impl Owner {
             Err(error) if self.is_merged && error.kind() == ErrorKind::Unavailable => {}
             Err(error) => return Err(error.clone().into()),
         }
-        Ok(found)
+        Ok(found.map_err(|error| Box::new(error.into())))
     }
 
     /// Starts the write of a key's intent. Whether the key may grow has been checked before it is sent.
@@ -171,40 +186,29 @@ impl Owner {
     }
 
     /// Prepares a key, and waits for the decision of any attempt that has locked it.
-    async fn prepare(&self, claim: &Claim, keeping: Keeping) -> Result<Found, Error> {
+    async fn prepare(&self, key: &Key, keeping: Keeping) -> Result<Box<Found>, Error> {
         let (handle, mut kept) = (&self.handle, None);
         loop {
-            let mut turn = kept.take().unwrap_or_else(|| self.turn(claim.id, keeping));
-            let event = groups::expect(handle, (claim.id, Need::Turns), turn.next()).await?;
-            let Event::Offered(offer) = event else { continue };
+            let turn = kept.take().unwrap_or_else(|| self.turn(key.id, keeping));
+            let mut found = match groups::expect(handle, (key.id, Need::Turns), turn.next()).await?
+            {
+                Event::Offered(offer) => Found::offered(&key.name, &offer)?,
+                _ => continue,
+            };
             kept = Some(turn).filter(|_| match keeping {
                 Keeping::Never => false,
-                Keeping::UnlessCongested | Keeping::Together => !handle.is_congested(&claim.id, 0),
+                Keeping::UnlessCongested | Keeping::Together => !handle.is_congested(&key.id, 0),
                 Keeping::Always => true,
             });
-            let body = body_of(&claim.name, &offer)?;
-            let version = match &body {
-                Body::Plain(version) => version.clone(),
-                locked => {
-                    self.note_rival();
-                    Box::pin(version_under(handle, claim.id, locked)).await?
-                }
-            };
+            let prepare = found.prepare.as_mut().expect("it was offered");
+            if let Some(lock) = &prepare.lock {
+                self.note_rival();
+                found.version = Box::pin(version_under(handle, key.id, lock)).await?;
+            }
             if !kept.as_ref().is_some_and(Turn::has_offer) {
-                let Parent { ballot, watermark, .. } = offer.parent;
-                handle.with(|it| it.statuses.highest = it.statuses.highest.max(ballot));
-                let prepare = Some(Prepare {
-                    parent: offer.parent,
-                    body,
-                    is_full: offer.is_full,
-                    turn: kept,
-                });
-                return Ok(Found {
-                    is_live: version.content.is_some(),
-                    version,
-                    watermark,
-                    prepare,
-                });
+                handle.with(|it| it.statuses.highest = it.statuses.highest.max(prepare.ballot));
+                (prepare.turn, found.is_live) = (kept, found.version.content.is_some());
+                return Ok(found);
             }
         }
     }
@@ -231,22 +235,23 @@ impl Owner {
     pub(super) async fn judge_deadlines(&mut self) {
         let is_timed =
             |found: &Found| found.prepare.is_some() && found.version.deadline().is_some();
-        let timed = self.keys.iter().find(|(_, key)| key.found.as_ref().is_some_and(is_timed));
-        let Some((&timed, _)) = timed else { return };
+        let timed = self.keys.iter().find(|key| key.found.as_deref().is_some_and(is_timed));
+        let Some(timed) = timed.map(|key| key.id) else { return };
         let cutoff = self.cutoff(timed).await;
         let earlier = self.deadlines.earlier;
         let longest = earlier + CLOCK_AGREEMENT * 3 / 2 + self.lead();
-        for (&id, key) in &mut self.keys {
+        for key in &mut self.keys.0 {
+            let id = key.id;
             let Some(found) = key.found.as_mut().filter(|found| is_timed(found)) else { continue };
             match (&cutoff, found.version.deletable_from()) {
-                (Err(error), _) => key.fault = Some(error.clone().into()),
+                (Err(error), _) => key.fault = Some(Box::new(error.clone().into())),
                 (&Ok(cutoff), _) if found.version.deadline() > Some(cutoff) => {}
                 (_, Some(from)) if from <= longest => {
                     found.is_live = false;
                     let awaited = (from > earlier).then_some((from, id));
                     self.deadlines.awaited = self.deadlines.awaited.max(awaited);
                 }
-                _ => key.fault = Some(Halt::Expiring),
+                _ => key.fault = Some(Box::new(Halt::Expiring)),
             }
         }
     }

@@ -2,6 +2,7 @@
 //! that claim it.
 
 use std::pin::pin;
+use std::rc::Rc;
 
 use futures_util::future::{Either, select};
 
@@ -20,6 +21,9 @@ const OPTIMISTIC_ATTEMPTS: u32 = 2;
 
 impl Owner {
     fn excuse(&mut self, fault: impl Fn(&Self, &Member) -> Option<Halt>) {
+        if self.members.iter().all(|(member, _)| fault(self, member).is_none()) {
+            return;
+        }
         for (member, part) in std::mem::take(&mut self.members) {
             match fault(self, &member) {
                 Some(halt) => self.dismiss((member, part), &halt),
@@ -30,9 +34,11 @@ impl Owner {
 
     /// Takes out the members that have a key with a fault. The others go on without those keys.
     pub(super) fn excuse_faults(&mut self) {
-        self.excuse(|it, member| {
-            member.claims.iter().find_map(|claim| it.keys[&claim.id].fault.clone())
-        });
+        if self.keys.iter().any(|key| key.fault.is_some()) {
+            self.excuse(|it, member| {
+                member.claims.iter().find_map(|claim| it.keys[&claim.id].fault.as_deref().cloned())
+            });
+        }
     }
 
     /// Takes out the members that have too little time left, or need a group which does not answer.
@@ -54,9 +60,9 @@ impl Owner {
 
     pub(super) async fn unless_stalled<T>(
         &self,
-        step: impl Future<Output = Result<T, Halt>>,
+        step: impl Future<Output = Result<T, Halt>> + Unpin,
     ) -> Result<T, Halt> {
-        match select(pin!(step), pin!(self.stall())).await {
+        match select(step, pin!(self.stall())).await {
             Either::Left((result, _)) => result,
             Either::Right((halt, _)) => Err(halt),
         }
@@ -74,7 +80,7 @@ impl Owner {
             } else if waits {
                 continue;
             }
-            let claims = || self.keys.values().map(|key| &key.claim);
+            let claims = || self.members.iter().flat_map(|(member, _)| &member.claims);
             let Some(group) = claims().find_map(|claim| self.silent_group(claim)) else { continue };
             let is_elsewhere = |claim: &Claim| self.silent_group(claim).is_none();
             let is_wanted =
@@ -103,17 +109,21 @@ impl Owner {
     }
 
     /// Answers or defers each member.
-    pub(super) fn report(&mut self, result: &Result<Option<Certificate>, Halt>) {
+    pub(super) fn report(&mut self, result: &Result<Option<Rc<Certificate>>, Halt>) {
         if let &Err(Halt::Disturbed(key)) = result {
             self.handle.with(|it| it.scheduler.note_contention(key, self.handle.now().steady));
         }
         for (member, part) in std::mem::take(&mut self.members) {
             let ending = match (result, part) {
                 (Ok(decision), Part::Writes) => {
-                    let intents = member.locked().map(|id| &self.keys[&id].certificate);
-                    Ending::Committed(intents.chain([decision]).flatten().cloned().collect())
+                    let intents =
+                        member.locked().filter_map(|id| self.keys[&id].certificate.as_deref());
+                    let all = || intents.chain(decision.as_deref()).cloned().collect();
+                    Ending::Committed(Some(
+                        member.terms.wants_certificates.then(all).unwrap_or_default(),
+                    ))
                 }
-                (Ok(_), Part::Reads) => Ending::Committed(Vec::new()),
+                (Ok(_), Part::Reads) => Ending::Committed(None),
                 (Ok(_), Part::Changed(_)) => Ending::Changed,
                 (Err(halt), _) => {
                     self.dismiss((member, part), halt);

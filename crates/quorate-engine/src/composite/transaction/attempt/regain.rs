@@ -3,19 +3,25 @@
 //! A key without its turn is prepared again when it is locked, and any write in between fails the attempt.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 
 use super::gather::Keeping;
 use super::{Halt, Key, Owner};
 use crate::composite::executor::all;
 use crate::composite::transaction::scheduler::MAX_MERGED_KEYS;
+use crate::composite::turn::Turn;
 use crate::composite::{calls, held};
 use crate::transactions::version::Stamp;
 use quorate_protocol::record::Id;
 
 impl Key {
     /// Whether it has its turn, if it has been prepared.
-    fn has_turn(&self) -> Option<bool> {
+    pub(super) fn has_turn(&self) -> Option<bool> {
         Some(self.found.as_ref()?.prepare.as_ref()?.turn.is_some())
+    }
+
+    pub(super) fn take_turn(&mut self) -> Option<Turn> {
+        self.found.as_mut()?.prepare.as_mut()?.turn.take()
     }
 
     fn bytes(&self) -> usize {
@@ -25,33 +31,29 @@ impl Key {
 
 impl Owner {
     /// Prepares all of its keys again if they fit the window together, and otherwise the busy ones.
-    pub(super) async fn regain_turns(&mut self) -> Result<(), Halt> {
-        let busy = self.busy_keys();
-        if busy.is_empty() && !self.has_waves() {
-            return Ok(());
-        }
+    pub(super) async fn regain_turns(&mut self, busy: BTreeSet<Id>) -> Result<(), Halt> {
         let chosen = self.choose(busy);
         if chosen.keys().all(|id| self.keys[id].has_turn() == Some(true)) {
             return Ok(());
         }
         self.held.clear();
-        for (id, key) in &mut self.keys {
-            key.found.take_if(|_| chosen.contains_key(id));
-            let Some(found) = &mut key.found else { continue };
+        for key in &mut self.keys.0 {
+            key.found.take_if(|_| chosen.contains_key(&key.id));
             // Rivals that kept turns of one ballot while they asked at another would wait for each other.
-            found.prepare.iter_mut().for_each(|prepare| prepare.turn = None);
+            key.take_turn();
+            let Some(found) = &key.found else { continue };
             self.held.add(&found.version, self.handle.now().wall).map_err(Halt::TooLarge)?;
         }
-        let steps = chosen.iter().map(|(id, &keeping)| self.find(&self.keys[id].claim, keeping));
-        let found = self.unless_stalled(all(steps)).await?;
+        let steps = chosen.iter().map(|(id, &keeping)| self.find(&self.keys[id], keeping));
+        let found = self.unless_stalled(pin!(all(steps))).await?;
         for (id, found) in chosen.into_keys().zip(found) {
-            self.keys.entry(id).and_modify(|key| key.take_in(found));
+            self.keys[&id].take_in(found);
         }
         Ok(())
     }
 
     /// The prepared keys that have changed since a member's first attempt.
-    fn busy_keys(&mut self) -> BTreeSet<Id> {
+    pub(super) fn busy_keys(&mut self) -> BTreeSet<Id> {
         let mut busy = BTreeSet::new();
         for claim in self.members.iter_mut().flat_map(|(member, _)| &mut member.claims) {
             let found = self.keys[&claim.id].found.as_ref().filter(|it| it.prepare.is_some());
@@ -65,7 +67,8 @@ impl Owner {
     }
 
     fn choose(&self, busy: BTreeSet<Id>) -> BTreeMap<Id, Keeping> {
-        let prepared = || self.keys.iter().filter(|(_, key)| key.has_turn().is_some());
+        let prepared =
+            || self.keys.iter().filter(|key| key.has_turn().is_some()).map(|key| (&key.id, key));
         let mut counts = BTreeMap::<_, usize>::new();
         prepared().for_each(|(id, _)| *counts.entry(self.handle.group_of(id)).or_default() += 1);
         let has_room = |id| !self.handle.is_congested(id, counts[&self.handle.group_of(id)]);

@@ -1,0 +1,121 @@
+//! A caller that merges its commands into one transaction has many keys that are only read.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use futures_util::FutureExt;
+use quorate_engine::composite::{Committed, PATIENCE, Spawned, Spawner};
+use quorate_engine::envelope::{Content, Space};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use crate::cuts::Copy;
+use crate::world::{Ask, Fate, World, declare, id, names};
+
+/// A world in which `price` and `total` hold 1, and a gateway's client.
+fn warm() -> (World, Spawner) {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.wait(world.set(&client, "price total", (1, None))).unwrap();
+    world.pass(SECOND);
+    (world, client.divisible(true).holding_at_most(32 << 20).expecting(Some(300)))
+}
+
+/// Adds `price` to `total`, and reads 100 other keys.
+fn wave(world: &World, client: &Spawner) -> Spawned<Option<Committed<()>>> {
+    let others = Vec::from_iter((0..100).map(|key| format!("k{key}"))).join(" ");
+    let mut keys = declare(&format!("total price {others}"));
+    keys[1..].iter_mut().for_each(|key| key.may_write = false);
+    client.transact_declared(world.deadline(), keys, |all| {
+        let sum = all[..2].iter().flatten().map(|content| content.bytes[0]).sum();
+        all[0] = Some(Content::string(vec![sum]));
+    })
+}
+
+fn total(world: &mut World) -> u8 {
+    world.pass(SECOND);
+    world.stored("total").unwrap().bytes[0]
+}
+
+#[test]
+fn a_wave_takes_four_rounds_and_writes_no_key_that_it_only_reads() {
+    let ((mut world, client), written) = (warm(), Rc::new(RefCell::new(Vec::new())));
+    let own = written.clone();
+    world.hold(move |key, ask| {
+        own.borrow_mut().extend(matches!(ask, Ask::Lock | Ask::Write).then_some(key));
+        false
+    });
+    assert!(matches!(world.count_rounds(wave(&world, &client)), (Ok(Some(_)), 4)));
+    assert_eq!((total(&mut world), written.take()), (2, vec![id(Space::User, b"total"); 2]));
+}
+
+#[test]
+fn a_put_of_a_key_that_a_wave_reads_waits_for_the_validation_and_no_longer() {
+    let (mut world, client) = warm();
+    world.hold(|_, ask| ask == Ask::Lock);
+    let call = wave(&world, &client);
+    world.pass(20 * MILLISECOND);
+    world.put("price", vec![10]);
+    assert!(world.is_putting("price"));
+    world.hold(|_, ask| ask == Ask::Commit);
+    world.pass(20 * MILLISECOND);
+    assert!(!world.is_putting("price"));
+    world.heal();
+    world.wait(call).unwrap();
+    assert_eq!(total(&mut world), 2);
+}
+
+#[test]
+fn a_wave_whose_turn_has_lapsed_runs_again_if_that_key_has_changed() {
+    let (mut world, client) = warm();
+    world.hold(|_, ask| ask == Ask::Lock);
+    let call = wave(&world, &client);
+    world.pass(PATIENCE + 20 * MILLISECOND);
+    world.put("price", vec![10]);
+    assert!(!world.is_putting("price"));
+    world.heal();
+    world.wait(call).unwrap();
+    assert_eq!(total(&mut world), 11);
+}
+
+/// The wave has read the old price, so it precedes the put, and whoever comes after that.
+#[test]
+fn a_get_waits_for_a_wave_whose_price_has_changed_since_its_validation() {
+    let (mut world, client) = warm();
+    world.hold(|_, ask| ask == Ask::Commit);
+    let call = wave(&world, &client);
+    world.pass(20 * MILLISECOND);
+    world.put("price", vec![10]);
+    assert!(world.is_locked("total") && !world.is_putting("price"));
+    assert_eq!(Copy::of(&world).overtaken().len(), 1, "a backup must wait too");
+    let reader = world.client(false, PATIENCE);
+    let mut get = reader.snapshot(world.deadline(), names("total"));
+    world.pass(100 * MILLISECOND);
+    assert!((&mut get).now_or_never().is_none());
+    world.heal();
+    world.wait(call).unwrap();
+    assert_eq!(world.wait(get).unwrap()[0].content, Some(Content::string(vec![2])));
+}
+
+/// A write that too few members have accepted could take effect just before the validation, which would then
+/// confirm it although it had not held beside the other keys.
+#[test]
+fn a_wave_locks_a_key_whose_write_is_undecided() {
+    let (mut world, client) = warm();
+    world.fate = Box::new(|_, ask| if ask == Ask::Write { Fate::Dangles } else { Fate::Runs });
+    world.start(0, "price", crate::world::put("price", vec![10], None));
+    world.finish().unwrap_err();
+    world.adopt_undecided();
+    world.hold(|_, ask| ask == Ask::Commit);
+    let _call = wave(&world, &client);
+    world.pass(PATIENCE + 20 * MILLISECOND);
+    assert!(world.is_locked("price") && !world.is_locked("k0"));
+}
+
+#[test]
+fn a_transaction_that_merges_no_commands_locks_its_many_reads() {
+    let (mut world, client) = warm();
+    world.hold(|_, ask| ask == Ask::Commit);
+    let _call = wave(&world, &client.divisible(false));
+    world.pass(20 * MILLISECOND);
+    assert!(world.is_locked("price"));
+}
