@@ -10,7 +10,7 @@ use quorate_engine::error::Error;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Ask, World, declare, id, names};
+use crate::world::{Ask, World, declare, id, is_status, names};
 
 const KEYS: &str = "a b c d fee";
 
@@ -152,4 +152,36 @@ fn an_annotation_alone_fails_no_watch_and_hides_no_write() {
             assert_eq!(world.wait(call).unwrap().is_none(), writes.contains(&true), "{writes:?}");
         }
     }
+}
+
+#[test]
+fn a_lone_caller_waits_for_no_epoch() {
+    let (mut world, client, _) = warm();
+    world.gap = Some(12 * MILLISECOND);
+    for value in 2..10 {
+        assert_eq!(world.count_rounds(world.set(&client, KEYS, (value, None))).1, 3);
+    }
+}
+
+/// A payment comes in each round, and one that never ends keeps the client busy.
+#[test]
+fn a_paced_clients_payments_share_status_writes_and_fail_apart() {
+    let (mut world, client, log) = warm();
+    let own = log.clone();
+    world.gap = Some(12 * MILLISECOND);
+    world.hold(move |key, ask| {
+        own.borrow_mut().push((key, ask));
+        key == id(Space::User, b"a5")
+    });
+    let mut calls = Vec::new();
+    for number in 0..120 {
+        calls.push(world.set(&client, &format!("a{number} b{number}"), (1, None)));
+        world.pass(MILLISECOND);
+    }
+    drop(calls.remove(5));
+    let began = world.time;
+    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+    assert!(world.time - began <= 15 * MILLISECOND);
+    let writes = log.take().into_iter().filter(|(key, ask)| is_status(*key) && ask.saves()).count();
+    assert!(writes <= 36, "{writes} writes of status records");
 }

@@ -111,6 +111,12 @@ impl Pacing {
         self.is_on.then(|| (self.gaps().any / LOOKS as Micros, FULL / LOOKS))
     }
 
+    /// When operations must next begin, if their prepares and signed writes are to leave together.
+    pub(crate) fn next_boarding(&self, now: Now) -> Option<Micros> {
+        let gap = self.gaps().signed;
+        self.is_on.then(|| now.steady + gap - (now.wall + LAG) % gap)
+    }
+
     /// How long replies may do so.
     pub(crate) fn rest(&self) -> Micros {
         if self.is_on && self.has_many_groups { REST } else { 0 }

@@ -3,6 +3,9 @@
 //! A transaction waits while an attempt of this client has a key that it would lock, or an earlier
 //! transaction waits for one. Those that can go on at the same time become the *members* of one
 //! attempt, so a hot key is locked once for hundreds of them.
+//!
+//! While the client paces its batches, attempts begin together in *epochs*, just before a batch leaves. They then
+//! share their lookups and the writes of one status record. Those with no key in common still fail apart.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -33,6 +36,8 @@ use quorate_protocol::time::{Micros, SECOND};
 
 /// An attempt takes no further member that would give it more keys than this.
 pub(super) const MAX_MERGED_KEYS: usize = 1024;
+/// An epoch begins at once when so many keys have come for each group, since they fill a batch.
+const FULL_EPOCH: usize = 256;
 /// For how long attempts lock a key that they only read, after it has failed a validation.
 const CONTENDED: Micros = SECOND;
 
@@ -172,21 +177,28 @@ impl Member {
     }
 }
 
-pub(super) struct Scheduler {
+pub(in crate::composite) struct Scheduler {
     /// The keys that attempts have, and those that members wait for. Neither is ever iterated.
     taken: Table<Id, ()>,
     wanted: Table<Id, ()>,
     waiting: VecDeque<Member>,
-    /// Whether a task is about to start those that can go on.
-    is_due: bool,
+    /// Whether any of those may be able to go on.
+    has_moved: bool,
+    /// Those that have come since the last epoch, and how many keys they have.
+    arrivals: (Vec<Member>, usize),
+    /// Present while a task waits to begin the next epoch. Dropping what it holds ends the wait.
+    next_epoch: Option<Option<oneshot::Sender<()>>>,
+    pub(in crate::composite) next_boarding: Option<Micros>,
     /// The keys that are locked for those who read them, and until when.
     contended: BTreeMap<Id, Micros>,
 }
 
 impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiting, contended) = Default::default();
-        Self { taken: table(seed), wanted: table(seed), waiting, is_due: false, contended }
+        let (waiting, has_moved, arrivals, next_epoch, next_boarding, contended) =
+            Default::default();
+        let (taken, wanted) = (table(seed), table(seed));
+        Self { taken, wanted, waiting, has_moved, arrivals, next_epoch, next_boarding, contended }
     }
 
     /// One stale read fails every member of an attempt, so newcomers must not bring it again.
@@ -217,15 +229,59 @@ impl Scheduler {
         self.wanted.contains_key(id)
     }
 
-    /// Starts an attempt for `member`, or has it wait for its keys.
-    pub(super) fn admit(&mut self, handle: &Handle, mut member: Member) {
-        self.lock_reads(&mut member, handle.now().steady);
-        if member.locked().all(|id| self.is_free(id)) {
-            self.start(handle, vec![member]);
-        } else {
+    /// Has the next epoch start an attempt for `member`, unless it must wait for its keys.
+    pub(super) fn admit(&mut self, handle: &Handle, member: Member) {
+        self.arrivals.1 += member.claims.len();
+        self.arrivals.0.push(member);
+        self.plan_epoch(handle);
+    }
+
+    /// An epoch begins once the tasks that are ready have run. It waits for the client's next batch only beside
+    /// other attempts, so a lone caller never does.
+    fn plan_epoch(&mut self, handle: &Handle) {
+        let may_wait = !self.taken.is_empty() && self.arrivals.1 < FULL_EPOCH * handle.groups();
+        let time = self.next_boarding.filter(|_| may_wait);
+        match &mut self.next_epoch {
+            Some(wait) => _ = wait.take_if(|_| time.is_none()),
+            None => {
+                let ((wait, ended), own) = (oneshot::channel(), handle.clone());
+                self.next_epoch = Some(Some(wait));
+                handle.spawn(async move {
+                    select(own.sleep_until(time.unwrap_or(0)), ended).await;
+                    own.with(|it| it.scheduler.begin_epoch(&own));
+                });
+            }
+        }
+    }
+
+    /// An arrival that shares no key with another transaction gets an attempt of its own. The others are merged.
+    fn begin_epoch(&mut self, handle: &Handle) {
+        let (now, (mut arrivals, keys)) = (handle.now().steady, std::mem::take(&mut self.arrivals));
+        self.next_epoch = None;
+        let mut is_shared =
+            Table::<Id, bool>::with_capacity_and_hasher(keys, self.taken.hasher().clone());
+        for member in &mut arrivals {
+            self.lock_reads(member, now);
+            member
+                .locked()
+                .for_each(|id| _ = is_shared.entry(id).and_modify(|it| *it = true).or_default());
+        }
+        for member in arrivals {
+            if member.locked().all(|id| !is_shared[&id] && self.is_free(id)) {
+                self.start(handle, vec![member]);
+                continue;
+            }
             let has_priority = member.terms.has_priority;
+            self.has_moved |= !member.locked().any(|id| self.taken.contains_key(&id));
             self.enqueue(member);
             self.waiting.rotate_right(has_priority.into());
+        }
+        while self.has_moved {
+            let members = self.next_members(now);
+            self.has_moved = !members.is_empty();
+            if self.has_moved {
+                self.start(handle, members);
+            }
         }
     }
 
@@ -282,26 +338,13 @@ impl Scheduler {
     /// Frees the keys of an attempt that has ended.
     pub(super) fn release(&mut self, handle: &Handle, keys: &[Id], retries: Retries) {
         keys.iter().for_each(|id| _ = self.taken.remove(id));
-        if retries.is_empty() && keys.iter().all(|&id| self.is_free(id)) {
-            return;
-        }
+        self.has_moved |= !retries.is_empty() || keys.iter().any(|id| self.is_wanted(id));
         retries.last.into_iter().for_each(|member| self.enqueue(member));
         let first = retries.first.len();
         retries.first.into_iter().for_each(|member| self.enqueue(member));
         self.waiting.rotate_right(first);
-        // Attempts that share a status write end together, and their followers then make one attempt.
-        if !std::mem::replace(&mut self.is_due, true) {
-            let own = handle.clone();
-            handle.spawn(async move { own.with(|it| it.scheduler.start_waiting(&own)) });
-        }
-    }
-
-    fn start_waiting(&mut self, handle: &Handle) {
-        self.is_due = false;
-        while let members = self.next_members(handle.now().steady)
-            && !members.is_empty()
-        {
-            self.start(handle, members);
+        if self.has_moved || self.next_epoch.is_some() {
+            self.plan_epoch(handle);
         }
     }
 }
