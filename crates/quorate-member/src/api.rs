@@ -1,5 +1,6 @@
 //! What goes into a replica and what comes out.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -89,6 +90,14 @@ pub struct Tuning {
     pub max_keys: Option<u64>,
     /// Its other bounds.
     pub limits: Limits,
+    /// Times the steps of repair. Only the difference of two readings in one event matters.
+    pub stopwatch: fn() -> Micros,
+}
+
+/// A stopwatch under which runs replay: each reading is 10 µs after the last.
+fn count_readings() -> Micros {
+    thread_local!(static READING: Cell<Micros> = const { Cell::new(0) });
+    READING.replace(READING.get() + 10)
 }
 
 impl Default for Tuning {
@@ -101,6 +110,7 @@ impl Default for Tuning {
             value_cache_bytes: 64 << 20,
             max_keys: None,
             limits: Limits::default(),
+            stopwatch: count_readings,
         }
     }
 }

@@ -102,12 +102,40 @@ impl Tree {
 impl Path {
     /// The root that this path leads to from `leaf`, or `None` if the path is malformed.
     pub fn root(&self, leaf: Digest) -> Option<Digest> {
+        self.climb(leaf, |_, left, right| join(left, right))
+    }
+
+    fn climb(
+        &self,
+        leaf: Digest,
+        mut join: impl FnMut(usize, &Digest, &Digest) -> Digest,
+    ) -> Option<Digest> {
         let depth = self.siblings.len();
         if depth > MAX_DEPTH || u32::from(self.sides) >> depth != 0 {
             return None;
         }
         Some(self.siblings.iter().enumerate().fold(leaf, |node, (level, sibling)| {
-            if self.sides >> level & 1 == 1 { join(sibling, &node) } else { join(&node, sibling) }
+            if self.sides >> level & 1 == 1 {
+                join(level, sibling, &node)
+            } else {
+                join(level, &node, sibling)
+            }
         }))
+    }
+}
+
+/// Remembers the last two nodes that it has joined on each level, and their parent. Neighbouring leaves then take
+/// about one hash each.
+#[derive(Default)]
+pub struct RootFinder([Option<[Digest; 3]>; MAX_DEPTH]);
+
+impl RootFinder {
+    /// What [`Path::root`] gives.
+    pub fn root(&mut self, path: &Path, leaf: Digest) -> Option<Digest> {
+        path.climb(leaf, |level, left, right| {
+            let last = &mut self.0[level];
+            last.take_if(|it| (&it[0], &it[1]) != (left, right));
+            last.get_or_insert_with(|| [*left, *right, join(left, right)])[2]
+        })
     }
 }

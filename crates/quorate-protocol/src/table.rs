@@ -19,6 +19,13 @@ pub fn table<K, V>(seed: u64) -> Table<K, V> {
     HashMap::with_hasher(hasher(seed))
 }
 
+/// A hint that these keys are about to be used. The probes are independent, so their cache misses overlap.
+pub fn prefetch<K: Hash + Eq, V>(table: &Table<K, V>, keys: impl Iterator<Item = K>) {
+    if !table.is_empty() {
+        std::hint::black_box(keys.filter(|key| table.contains_key(key)).count());
+    }
+}
+
 /// A table whose keys its owner counts up. Those made together lie together, so a burst of replies
 /// walks memory in order. No peer may choose a key that is inserted.
 pub type SerialTable<V> = HashMap<u64, V, BuildHasherDefault<Serial>>;

@@ -58,6 +58,9 @@ pub struct Tuning {
     pub commit_interval_us: u64,
     /// How often it asks each peer what that has accepted.
     pub pull_interval_us: u64,
+    /// While it serves clients, the most of its time that it gives to peers which are behind. It takes up to three
+    /// times as much to catch up itself.
+    pub repair_percent: u32,
     /// How many keys a page of a listing covers. A page for a peer covers a quarter as many, up to 1,024.
     pub page_records: usize,
     /// How long it keeps batches, and the headers of replaced writes.
@@ -165,6 +168,7 @@ impl Default for Tuning {
         Self {
             commit_interval_us: machine.commit_interval,
             pull_interval_us: machine.passes.period,
+            repair_percent: machine.passes.repair_percent,
             page_records: machine.page_records,
             proposal_memory_us: machine.passes.acceptor.memory,
             grace_seconds: machine.passes.grace / SECOND,
@@ -190,11 +194,13 @@ impl From<Tuning> for quorate_member::Tuning {
                 },
                 period: tuning.pull_interval_us,
                 page: tuning.page_records.div_ceil(4).min(MAX_ASKED),
+                repair_percent: tuning.repair_percent,
                 grace: tuning.grace_seconds * SECOND,
                 ..Default::default()
             },
             max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
             value_cache_bytes: tuning.value_cache_bytes,
+            stopwatch: || quorate_protocol::time::Now::read().steady,
             max_keys: memory.map(|it| memory::max_keys(it, tuning.value_cache_bytes as u64)),
             ..Self::default()
         }

@@ -282,6 +282,10 @@ impl WriteStore for Reader {
         self.source.entry(key)
     }
 
+    fn entries(&self, keys: &[Key]) -> Vec<Option<Entry>> {
+        self.source.entries(keys)
+    }
+
     fn prefetch(&self, keys: &[Key]) {
         self.source.prefetch(keys);
     }
@@ -290,8 +294,8 @@ impl WriteStore for Reader {
         self.watch(self.source.try_write(key))
     }
 
-    fn read_ahead(&self, keys: &[Key]) {
-        self.source.read_ahead(keys);
+    fn read_ahead(&self, keys: &[Key], bytes: u64) -> Vec<Option<SignedWrite>> {
+        self.source.read_ahead(keys, bytes)
     }
 
     fn try_entries(

@@ -371,8 +371,7 @@ impl Plan {
                 passes: draw_passes(env, latency, storm),
                 max_staged_bytes: env.one_of([2 << 10, 16 << 10, 1 << 27, 1 << 27]),
                 value_cache_bytes: env.one_of([0, 0, 2 << 10]),
-                max_keys: None,
-                limits: Default::default(),
+                ..Default::default()
             },
         }
     }

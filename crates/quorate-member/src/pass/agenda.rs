@@ -4,13 +4,34 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::api::Settings;
 use quorate_protocol::record::Id;
-use quorate_protocol::table::{Table, table};
+use quorate_protocol::table::{Table, prefetch, table};
 use quorate_protocol::time::Micros;
+
+/// The members that may have a hint for one key, which saves asking them all. In a huge group, several share a bit.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hinters(u32);
+
+impl Hinters {
+    fn bit(member: usize) -> u32 {
+        1 << (member % u32::BITS as usize)
+    }
+
+    /// Those of a group of this size.
+    pub(super) fn among(self, size: usize) -> impl Iterator<Item = usize> + Clone {
+        (0..if self.0 == 0 { 0 } else { size }).filter(move |it| self.0 & Self::bit(*it) != 0)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Item {
+    /// How many lookups have left it unsettled.
+    tries: u32,
+    hinters: Hinters,
+}
 
 /// A key stays from its first hint until it is [done](Agenda::done), and is in one lookup at a time.
 pub(super) struct Agenda {
-    /// How many lookups have left each key unsettled.
-    tries: Table<Id, u32>,
+    items: Table<Id, Item>,
     /// In the order of a peer's log, in which they are cheapest to fetch.
     fresh: VecDeque<Id>,
     later: BTreeSet<(Micros, Id)>,
@@ -30,7 +51,7 @@ impl Agenda {
     pub(super) fn new(seed: u64) -> Self {
         let (fresh, later, offered) = Default::default();
         Self {
-            tries: table(seed),
+            items: table(seed),
             fresh,
             later,
             untried: table(seed),
@@ -42,7 +63,15 @@ impl Agenda {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.tries.len()
+        self.items.len()
+    }
+
+    pub(super) fn prefetch(&self, ids: impl Iterator<Item = Id>) {
+        prefetch(&self.items, ids);
+    }
+
+    pub(super) fn hinters(&self, id: &Id) -> Hinters {
+        self.items.get(id).map(|it| it.hinters).unwrap_or_default()
     }
 
     pub(super) fn has_fresh(&self) -> bool {
@@ -51,7 +80,7 @@ impl Agenda {
 
     /// Whether the key has been added, and no lookup of it has ended since.
     pub(super) fn is_untried(&self, id: &Id) -> bool {
-        self.tries.get(id) == Some(&0)
+        self.items.get(id).is_some_and(|it| it.tries == 0)
     }
 
     /// When a key is next due.
@@ -61,9 +90,18 @@ impl Agenda {
 
     /// Adds a key that is due at once, or else `at` some time.
     pub(super) fn add(&mut self, id: Id, at: Option<Micros>) {
-        let known = self.tries.len();
-        self.tries.entry(id).or_insert(0);
-        let is_new = self.tries.len() > known;
+        self.add_with(id, at, Hinters::default());
+    }
+
+    /// The same for a key for which this member has a hint.
+    pub(super) fn add_hinted(&mut self, id: Id, at: Option<Micros>, member: usize) {
+        self.add_with(id, at, Hinters(Hinters::bit(member)));
+    }
+
+    fn add_with(&mut self, id: Id, at: Option<Micros>, hinters: Hinters) {
+        let known = self.items.len();
+        self.items.entry(id).or_default().hinters.0 |= hinters.0;
+        let is_new = self.items.len() > known;
         match at {
             Some(at) if is_new => {
                 self.later.insert((at, id));
@@ -88,12 +126,12 @@ impl Agenda {
         let due = std::iter::from_fn(|| is_due(&self.later).then(|| self.later.pop_first())?);
         let ids = Vec::from_iter(due.take(limit).map(|(_, id)| id));
         ids.iter().for_each(|id| _ = self.untried.remove(id));
-        let tries = ids.iter().map(|id| self.tries[id]).max().unwrap_or(0);
+        let tries = ids.iter().map(|id| self.items[id].tries).max().unwrap_or(0);
         (ids, tries)
     }
 
     pub(super) fn done(&mut self, id: &Id) {
-        self.tries.remove(id);
+        self.items.remove(id);
         self.offered.remove(id);
         self.note_losers(*id, None);
         self.note_dispute(*id, None);
@@ -130,7 +168,7 @@ impl Agenda {
     /// The second try follows at once, since the first had no exact ballots. Later ones fall on round times, so
     /// that keys share their lookups.
     pub(super) fn retry(&mut self, now: Micros, settings: &Settings, id: Id, is_urgent: bool) {
-        let tries = self.tries.get_mut(&id).expect("the key was taken");
+        let tries = &mut self.items.get_mut(&id).expect("the key was taken").tries;
         let pause = settings.patience * ((1 << (*tries).min(20)) - 1);
         *tries = tries.saturating_add(1);
         let longest = if is_urgent { 2 * settings.lateness } else { settings.longest_pause };

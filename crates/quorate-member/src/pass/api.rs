@@ -80,6 +80,9 @@ pub trait Host {
 
     /// What all its namespaces take.
     fn usage(&self) -> Usage;
+
+    /// A steady clock that runs on during an event. It only times repair's share.
+    fn stopwatch(&self) -> Micros;
 }
 
 /// Durations and bounds. No answer depends on one.
@@ -113,6 +116,9 @@ pub struct Settings {
     pub reply_bytes: usize,
     /// No write is fetched while this many bytes of fetched ones wait for the disk.
     pub unlanded_bytes: usize,
+    /// The most of its time that a replica which serves clients gives to its followers. It gives its own repair three
+    /// times as much, since all that its peers do for it ends there.
+    pub repair_percent: u32,
     /// The keys in a peer's ration, beyond three whole merges of the store.
     pub least_ration: u64,
 }
@@ -134,6 +140,7 @@ impl Default for Settings {
             tallied_writes: 1 << 21,
             reply_bytes: 128 << 10,
             unlanded_bytes: 32 << 20,
+            repair_percent: 25,
             least_ration: 1 << 20,
         }
     }

@@ -211,10 +211,18 @@ impl Books {
         self.group_present = present;
     }
 
-    /// A hint that these keys are about to be used.
-    pub(super) fn prefetch(&self, store: &dyn WriteStore, ids: impl Iterator<Item = Id> + Clone) {
-        store.prefetch(&Vec::from_iter(ids.clone().map(|id| self.key(id))));
-        self.acceptor.prefetch(ids);
+    /// The fingerprint of each key's top in the store, even if that can't be read.
+    pub(super) fn stored(
+        &self,
+        host: &dyn Host,
+        ids: impl Iterator<Item = Id>,
+    ) -> Vec<Fingerprint> {
+        let keys = Vec::from_iter(ids.map(|id| self.key(id)));
+        let mut found = host.fingerprints(&keys);
+        for (key, it) in keys.iter().zip(&mut found).filter(|it| *it.1 == Fingerprint::NO_ANSWER) {
+            *it = Entry::rank(host.store().entry(key)).fingerprint;
+        }
+        found
     }
 
     /// Leaves out most of the writes that are their keys' tops already, which is cheaper than asking for each top.

@@ -18,6 +18,7 @@ use quorate_protocol::formats::pass::{Body, Evidence, Reply, Report};
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::{Epoch, NodeId};
+use quorate_protocol::merkle::RootFinder;
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::rules::quorum::Faults;
@@ -179,10 +180,10 @@ impl Unchecked {
         writes: Vec<Option<SignedWrite>>,
         claims: &mut Vec<Claim>,
     ) -> Option<Vec<Option<Held>>> {
-        let mut last = None;
+        let (mut last, mut roots) = (None, RootFinder::default());
         let mut open = |key: Key, SignedWrite { write, proof }| {
             let write = write.is_well_formed().then(|| HashedWrite::new(key, write))?;
-            let signed = (proof.signer, proof.signature, proof.path.root(write.leaf())?);
+            let signed = (proof.signer, proof.signature, roots.root(&proof.path, write.leaf())?);
             if last.replace(signed) != Some(signed) {
                 claims.push(Claim::new(cluster, &signed.0, &BatchRoot(signed.2), &signed.1));
             }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::{Poll, ready};
 
-use super::api::Output;
+use super::api::{Output, Settings};
 use super::namespace::Pass;
 use super::namespaces::Namespaces;
-use super::pace::{self, DISK_WAIT, Pace};
+use super::pace::{DISK_WAIT, Pace, Step};
 use super::ration;
 use super::view::Context;
 use crate::acceptor::PREFETCHED;
@@ -21,14 +21,14 @@ use quorate_protocol::formats::pass::{
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::{NodeId, SlotSet, slot};
 use quorate_protocol::offence::Offence;
-use quorate_protocol::record::{Id, Key, Namespace};
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::storage::writes::Entry;
 use quorate_protocol::storage::{Damaged, Position};
 use quorate_protocol::time::Micros;
 use quorate_protocol::wire::Cursor;
 
-/// The part of its time that a replica which serves clients gives to its followers is one in this.
-const SHARE: Micros = 7;
+/// About how many bytes the driver encodes, encrypts and sends in a microsecond. No step times that.
+const SENT_PER_MICRO: u64 = 1024;
 /// The most words of bits that one listing keeps. Past that it lists what it could have left out.
 const MOST_SHOWN: usize = 1 << 20;
 /// The most stretches of the feed that one page passes. Lookups may have shown nearly all their tops.
@@ -44,16 +44,27 @@ struct Listing {
 }
 
 impl Listing {
-    fn note_shown(&mut self, position: Position) {
-        if position >= self.position && self.shown.len() < MOST_SHOWN {
-            *self.shown.entry(position / 64).or_default() |= 1 << (position % 64);
+    fn note_shown(&mut self, positions: &[Position]) {
+        for near in positions.chunk_by(|a, b| a / 64 == b / 64) {
+            if near[0] / 64 >= self.position / 64 && self.shown.len() < MOST_SHOWN {
+                let word = self.shown.entry(near[0] / 64).or_default();
+                near.iter().for_each(|position| *word |= 1 << (position % 64));
+            }
         }
     }
 
-    fn wants(&self, &Entry { key, bound, position, .. }: &Entry) -> bool {
-        self.shown.get(&(position / 64)).is_none_or(|word| word >> (position % 64) & 1 == 0)
-            && self.wanted.get(&key.namespace).is_some_and(|least| bound >= *least)
-            && position >= self.starts[&key.namespace]
+    /// Those of the `entries` that it must list.
+    fn select(&self, entries: &[Entry]) -> Vec<Entry> {
+        let mut selected = Vec::new();
+        for near in entries.chunk_by(|a, b| a.position / 64 == b.position / 64) {
+            let shown = self.shown.get(&(near[0].position / 64)).copied().unwrap_or(0);
+            selected.extend(near.iter().filter(|&&Entry { key, bound, position, .. }| {
+                shown >> (position % 64) & 1 == 0
+                    && self.wanted.get(&key.namespace).is_some_and(|least| bound >= *least)
+                    && position >= self.starts[&key.namespace]
+            }));
+        }
+        selected
     }
 }
 
@@ -107,10 +118,8 @@ fn is_paced(request: &Request) -> bool {
 }
 
 /// What a reply takes of its follower's ration.
-fn keys_in(request: &Request, body: &Body) -> u64 {
-    let of_writes = |count: usize| {
-        ration::of_writes(count as u64, borsh::object_length(body).unwrap_or(0) as u64)
-    };
+fn keys_in(request: &Request, body: &Body, bytes: u64) -> u64 {
+    let of_writes = |count: usize| ration::of_writes(count as u64, bytes);
     match (request, body) {
         (Request::Lookup { ids, expected: Some(_), .. }, _) => ids.len() as u64,
         (Request::Lookup { ids, .. }, _) => of_writes(ids.len()),
@@ -122,9 +131,9 @@ fn keys_in(request: &Request, body: &Body) -> u64 {
 }
 
 impl Feeder {
-    pub(super) fn new(issuer: u64, least_ration: u64) -> Self {
+    pub(super) fn new(issuer: u64, settings: &Settings) -> Self {
         let (feeds, requests, receipted) = Default::default();
-        let pace = Pace::new(SHARE, least_ration);
+        let pace = Pace::new(settings.repair_percent, settings.least_ration);
         Self { feeds, requests, issuer, receipted, stalled_until: 0, pace }
     }
 
@@ -177,7 +186,11 @@ impl Feeder {
 
     /// When a follower's request may be served.
     fn due(&self, follower: NodeId, request: &Request) -> Micros {
-        if is_paced(request) { self.pace.ready_for(follower) } else { 0 }
+        if is_paced(request) {
+            self.pace.ready().max(self.pace.rationed_until(follower))
+        } else {
+            0
+        }
     }
 
     pub(super) fn next_wake(&self) -> Micros {
@@ -232,37 +245,37 @@ impl Feeder {
         self.feeds.retain(|_, feed| feed.sent.len() + feed.unreported.len() <= most);
         let closed = Poll::Ready(Ok((Vec::new(), Body::Closed)));
         let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
-        let mut effort = 1;
+        let step = self.pace.begin(cx);
         let served = match request {
-            Request::Open(_) => feed.page(cx, namespaces, self.receipted, 0, &mut effort),
+            Request::Open(_) => feed.page(cx, namespaces, self.receipted, 0, &step),
             Request::Pull { again, list, entries } => {
                 feed.begin(std::mem::take(again), std::mem::take(list));
-                feed.page(cx, namespaces, self.receipted, *entries as usize, &mut effort)
+                feed.page(cx, namespaces, self.receipted, *entries as usize, &step)
             }
-            Request::Lookup { namespace, ids, expected, is_for_old_group } => match namespaces
-                .get(namespace)
-            {
-                Some(pass) if feed.wants(ids) => {
-                    feed.look_up(cx, pass, ids, expected.as_deref(), *is_for_old_group, &mut effort)
+            Request::Lookup { namespace, ids, expected, is_for_old_group } => {
+                match namespaces.get(namespace) {
+                    Some(pass) if feed.wants(ids) => {
+                        feed.look_up(cx, pass, ids, expected.as_deref(), *is_for_old_group, &step)
+                    }
+                    None if feed.wants(ids) => {
+                        let body = Body::absent(ids.len());
+                        Poll::Ready(Ok((vec![feed.report(unopened(cx, *namespace))], body)))
+                    }
+                    _ => closed,
                 }
-                None if feed.wants(ids) => {
-                    let body = Body::absent(ids.len());
-                    effort += pace::of_probes(ids.len());
-                    Poll::Ready(Ok((vec![feed.report(unopened(cx, *namespace))], body)))
-                }
-                _ => closed,
-            },
-            Request::Fetch(namespace, ids) if feed.wants(ids) => {
-                fetch(cx, *namespace, ids, &mut effort)
             }
+            Request::Fetch(namespace, ids) if feed.wants(ids) => fetch(cx, *namespace, ids),
             Request::Fetch(..) => closed,
-            Request::Batches(roots) => Poll::Ready(Ok(batches(cx, namespaces, roots, &mut effort))),
+            Request::Batches(roots) => Poll::Ready(Ok(batches(cx, namespaces, roots))),
         };
-        self.pace.spend(cx.now, effort);
+        let mut effort = step.elapsed(cx);
         if let Poll::Ready(Ok((reports, body))) = &served {
-            let keys = reports.len() as u64 + keys_in(request, body) + feed.take_passed(cx);
+            let bytes = borsh::object_length(body).unwrap_or(0) as u64;
+            let keys = reports.len() as u64 + keys_in(request, body, bytes) + feed.take_passed(cx);
             self.pace.charge(cx.now, follower, keys);
+            effort += bytes / SENT_PER_MICRO;
         }
+        self.pace.spend(cx.now, effort);
         served
     }
 }
@@ -329,7 +342,7 @@ impl Feed {
         namespaces: &Namespaces,
         receipted: Option<Cursor>,
         entries: usize,
-        effort: &mut Micros,
+        step: &Step,
     ) -> Served<(Vec<Report>, Body)> {
         let limit = MAX_PAGE.min(4 * cx.view.settings.page);
         let has_all_receipts = self.receipts.len() <= limit;
@@ -349,7 +362,7 @@ impl Feed {
             Page { has_more, receipted: receipted.filter(|_| !has_more), ..Page::default() };
         if entries > 0 && !has_more {
             // Receipts go out even while the listing waits for the disk.
-            let listed = self.list(cx, entries, &mut page, effort)?;
+            let listed = self.list(cx, entries, &mut page, step)?;
             if listed.is_pending() && self.receipts.is_empty() {
                 return Poll::Pending;
             }
@@ -365,27 +378,20 @@ impl Feed {
             let report = namespaces.get(&namespace).map(|pass| pass.report(cx.view));
             reports.push(self.report(report.unwrap_or_else(|| unopened(cx, namespace))));
         }
-        *effort += reports.len() as Micros;
         Poll::Ready(Ok((reports, Body::Page(page))))
     }
 
-    fn list(
-        &mut self,
-        cx: Context,
-        most: usize,
-        page: &mut Page,
-        effort: &mut Micros,
-    ) -> Served<()> {
+    fn list(&mut self, cx: Context, most: usize, page: &mut Page, step: &Step) -> Served<()> {
         let Some(listing) = &mut self.listing else { return Poll::Ready(Ok(())) };
         let mut groups = BTreeMap::<Namespace, Entries>::new();
         let (limit, mut count, mut served) = (cx.view.settings.page, 0, Poll::Pending);
         'page: for _ in 0..STRETCHES {
             let found = cx.host.store().try_entries(&listing.wanted, listing.position, limit)?;
             let Poll::Ready(found) = found else { break };
-            (served, *effort) = (Poll::Ready(Ok(())), *effort + pace::of_probes(limit / 4));
+            served = Poll::Ready(Ok(()));
             self.stretches += 1;
-            for entry in found.entries {
-                if !listing.wants(&entry) || !self.slots.contains(slot(&entry.key.id)) {
+            for entry in listing.select(&found.entries) {
+                if !self.slots.contains(slot(&entry.key.id)) {
                     continue;
                 }
                 if count == most || count + groups.len() + 2 > MAX_PAGE {
@@ -400,7 +406,7 @@ impl Feed {
                 count += 1;
             }
             (listing.position, page.ends_listing) = (found.next, found.is_last);
-            if found.is_last {
+            if found.is_last || step.is_long(cx) {
                 break;
             }
         }
@@ -419,50 +425,53 @@ impl Feed {
         ids: &[Id],
         expected: Option<&[Digest]>,
         is_for_old_group: bool,
-        effort: &mut Micros,
+        step: &Step,
     ) -> Served<(Vec<Report>, Body)> {
         let (books, store) = (pass.books(), cx.host.store());
         // Exact ballots are read first, so that the tops and the bounds are all of one moment.
         if expected.is_none() {
             let is_unlisted = |id: &Id| books.acceptor.latest_top(id).is_none();
             let rest = ids[self.answers.len()..].iter().filter(|id| is_unlisted(id));
-            store.read_ahead(&Vec::from_iter(rest.map(|id| books.key(*id))));
-            for id in &ids[self.answers.len()..] {
+            store.read_ahead(&Vec::from_iter(rest.take(4 * RUN).map(|id| books.key(*id))), 0);
+            for (count, id) in (1_usize..).zip(&ids[self.answers.len()..]) {
+                if count % RUN == 0 && step.is_long(cx) {
+                    return Poll::Pending;
+                }
                 let read =
                     is_unlisted(id).then(|| Damaged::tolerate(store.try_write(&books.key(*id))));
                 let write = ready!(read.transpose()?.flatten().unwrap_or(Poll::Ready(None)));
-                *effort += write.as_ref().map_or(0, |it| pace::of_write(it.write.ciphertext.len()));
                 let rank = write.map(|it| HashedWrite::new(books.key(*id), it.write).rank());
                 self.answers.push(rank.unwrap_or(Rank::ABSENT));
             }
         }
         let exact = std::mem::take(&mut self.answers);
-        let mut listing =
-            self.listing.as_mut().filter(|it| it.wanted.contains_key(&books.namespace()));
-        let mut answer = |(index, id): (usize, &Id)| {
-            if index % PREFETCHED == 0 {
-                books.prefetch(store, ids[index..].iter().take(PREFETCHED).copied());
+        let (mut tops, mut shown) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
+        for ids in ids.chunks(PREFETCHED) {
+            books.acceptor.prefetch(ids.iter().copied());
+            let entries = store.entries(&Vec::from_iter(ids.iter().map(|id| books.key(*id))));
+            for (id, entry) in ids.iter().zip(entries) {
+                let mut top = books.for_followers(*id, Entry::rank(entry));
+                if is_for_old_group {
+                    top = books.for_old_group(cx.view, *id, top);
+                }
+                let is_top = |it: Fingerprint| it == top.rank.fingerprint;
+                shown.extend(entry.filter(|it| is_top(it.fingerprint)).map(|it| it.position));
+                let is_same = |it: &Rank| is_top(it.fingerprint) && !it.is_absent();
+                let rank = exact.get(tops.len()).copied().filter(is_same).unwrap_or(top.rank);
+                tops.push((rank, top.state));
             }
-            let entry = store.entry(&books.key(*id));
-            let mut top = books.for_followers(*id, Entry::rank(entry));
-            if is_for_old_group {
-                top = books.for_old_group(cx.view, *id, top);
-            }
-            if let Some(listing) = &mut listing {
-                let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
-                shown.into_iter().for_each(|it| listing.note_shown(it.position));
-            }
-            let is_same = |it: &Rank| it.fingerprint == top.rank.fingerprint && !it.is_absent();
-            (exact.get(index).copied().filter(is_same).unwrap_or(top.rank), top.state)
-        };
-        let tops = Vec::from_iter(ids.iter().enumerate().map(&mut answer));
+        }
+        if let Some(listing) = &mut self.listing
+            && listing.wanted.contains_key(&books.namespace())
+        {
+            listing.note_shown(&shown);
+        }
         let runs = tops.chunks(RUN).enumerate().map(|(index, run)| {
             let digest = || run_digest(&Vec::from_iter(run.iter().map(|it| it.0.fingerprint)));
             let is_final = run.iter().all(|(_, state)| *state == State::Final);
             let is_expected = is_final && expected.is_some_and(|runs| runs[index] == digest());
             (!is_expected).then(|| run.to_vec())
         });
-        *effort += pace::of_probes(ids.len());
         let has_accept = tops.iter().any(|(_, state)| *state == State::Accepted);
         let accepted_in = if has_accept { books.accepted_in() } else { &[] };
         let body = Body::Answers(runs.collect(), accepted_in.to_vec());
@@ -481,25 +490,21 @@ fn unopened(cx: Context, namespace: Namespace) -> Report {
     }
 }
 
-fn fetch(
-    cx: Context,
-    namespace: Namespace,
-    ids: &[Id],
-    effort: &mut Micros,
-) -> Served<(Vec<Report>, Body)> {
+fn fetch(cx: Context, namespace: Namespace, ids: &[Id]) -> Served<(Vec<Report>, Body)> {
     let keys = Vec::from_iter(ids.iter().map(|&id| Key { namespace, id }));
-    cx.host.store().read_ahead(&keys);
-    let (mut writes, mut bytes) = (Vec::new(), 0);
-    for key in &keys {
-        let write = match Damaged::tolerate(cx.host.store().try_write(key))? {
+    let ahead = cx.host.store().read_ahead(&keys, cx.view.settings.reply_bytes as u64);
+    let (mut writes, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+    for (key, ahead) in keys.iter().zip(ahead) {
+        let read =
+            ahead.map_or_else(|| cx.host.store().try_write(key), |it| Ok(Poll::Ready(Some(it))));
+        let write = match Damaged::tolerate(read)? {
             Some(Poll::Pending) if writes.is_empty() => return Poll::Pending,
             Some(Poll::Pending) => break,
             Some(Poll::Ready(write)) => write,
             None => None,
         };
         let length = write.as_ref().map_or(0, |it| it.write.ciphertext.len());
-        (bytes, *effort) =
-            (bytes + quorate_protocol::storage::size(length), *effort + pace::of_write(length));
+        bytes += quorate_protocol::storage::size(length);
         writes.push(write);
         if bytes >= cx.view.settings.reply_bytes as u64 {
             break;
@@ -512,7 +517,6 @@ fn batches(
     cx: Context,
     namespaces: &Namespaces,
     roots: &[(Namespace, Digest)],
-    effort: &mut Micros,
 ) -> (Vec<Report>, Body) {
     let (mut batches, mut bytes) = (Vec::new(), 0);
     for (namespace, root) in roots {
@@ -522,7 +526,7 @@ fn batches(
         if !batches.is_empty() && bytes + weight > 8 * cx.view.settings.reply_bytes {
             break;
         }
-        (bytes, *effort) = (bytes + weight, *effort + pace::of_write(weight));
+        bytes += weight;
         batches.push(batch.map(|batch| (batch.writer().key, batch.batch())));
     }
     (Vec::new(), Body::Batches(batches))

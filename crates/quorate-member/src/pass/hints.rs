@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::record::Id;
-use quorate_protocol::table::{Table, table};
+use quorate_protocol::table::{Table, prefetch, table};
 
 /// What a peer has shown of one key. Its ballots may be upper bounds.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +58,10 @@ impl Hints {
 
     pub(super) fn get(&self, id: &Id) -> Option<&Hint> {
         self.by_key.get(id)
+    }
+
+    pub(super) fn prefetch(&self, ids: impl Iterator<Item = Id>) {
+        prefetch(&self.by_key, ids);
     }
 
     /// The highest watermark that they all allow.

@@ -125,8 +125,8 @@ impl Passes {
         Self {
             view: View::new(settings, cluster, (node, secret), group, incarnations, rng.random()),
             namespaces: Namespaces::default(),
-            follower: Follower::new(settings.least_ration),
-            feeder: Feeder::new(rng.random(), settings.least_ration),
+            follower: Follower::new(&settings),
+            feeder: Feeder::new(rng.random(), &settings),
             rng,
             in_flight: None,
             damaged: BTreeSet::new(),
@@ -718,7 +718,6 @@ impl Passes {
         if self.view.landed() {
             self.namespaces.for_each(|_| ());
         }
-        self.follower.landed();
         let (cx, mut all) = (Context { now, view: &self.view, host }, Vec::new());
         for namespace in self.in_flight.take().expect("a commit is in flight") {
             let pass = self.namespaces.get_mut(&namespace).expect("its namespace is open");
@@ -734,6 +733,7 @@ impl Passes {
                 all.push(acceptance);
             }
         }
+        self.follower.landed(!all.is_empty());
         self.feeder.note_receipted(host.feed_end());
         all
     }

@@ -95,6 +95,10 @@ impl<S: Storage> Host for Replica<S> {
         self.store.feed_end()
     }
 
+    fn stopwatch(&self) -> Micros {
+        (self.tuning.stopwatch)()
+    }
+
     fn usage(&self) -> Usage {
         let add = |all: Usage, (_, it): (_, Usage)| Usage {
             keys: all.keys + it.keys,

@@ -55,6 +55,11 @@ pub trait WriteStore {
     /// The key's top. It needs no read.
     fn entry(&self, key: &Key) -> Option<Entry>;
 
+    /// The same for many keys, which are mostly in the feed's order.
+    fn entries(&self, keys: &[Key]) -> Vec<Option<Entry>> {
+        keys.iter().map(|key| self.entry(key)).collect()
+    }
+
     /// A hint that these keys are about to be looked up.
     fn prefetch(&self, _keys: &[Key]) {}
 
@@ -62,7 +67,12 @@ pub trait WriteStore {
     fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged>;
 
     /// A hint that these keys' tops are about to be read. They are mostly in the feed's order.
-    fn read_ahead(&self, _keys: &[Key]) {}
+    ///
+    /// It returns those that it finds side by side in memory, in reads of so many `bytes` in all. The others need
+    /// [`WriteStore::try_write`].
+    fn read_ahead(&self, keys: &[Key], _bytes: u64) -> Vec<Option<SignedWrite>> {
+        vec![None; keys.len()]
+    }
 
     /// Lists the tops of the `wanted` namespaces whose ballots are at or above the ones given, and perhaps
     /// lower ones. It looks at about `limit` tops, passes over segments that have none that is wanted,

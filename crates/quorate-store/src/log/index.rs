@@ -171,13 +171,22 @@ impl Index {
 
     /// Appends the fingerprint of each key.
     pub fn fingerprints(&self, keys: &[Key], out: &mut Vec<Fingerprint>) {
+        self.get_all(keys, out, |found| found.map_or(Fingerprint::ABSENT, |it| it.0));
+    }
+
+    /// Appends a `part` of what [`Index::get`] gives for each key.
+    pub fn get_all<T>(
+        &self,
+        keys: &[Key],
+        out: &mut Vec<T>,
+        part: impl Fn(Option<(Fingerprint, Location)>) -> T,
+    ) {
         let look_up = |_: &[Key], hashes: &[Hash]| {
             let tables = self.tables.read();
             prefetch(&tables, hashes);
             let cells = hashes.iter().map(|&hash| table_of(&tables, hash).get(hash));
             out.extend(
-                cells
-                    .map(|cell| cell.map_or(Fingerprint::ABSENT, |it| Fingerprint(it.fingerprint))),
+                cells.map(|cell| part(cell.map(|it| (Fingerprint(it.fingerprint), it.location)))),
             );
         };
         self.in_runs(keys, |key| key, look_up);

@@ -11,6 +11,7 @@ use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Damaged, Position};
 
+use super::index::Location;
 use super::listing::Wanted;
 use super::segment::{self, Segment};
 use super::state::{State, transpose};
@@ -134,6 +135,42 @@ impl WriteStore for State {
         }
     }
 
+    fn entries(&self, keys: &[Key]) -> Vec<Option<Entry>> {
+        let (segments, was_sweeping) = (self.segments.read(), self.rules.is_sweeping());
+        let (mut found, mut entries) = (Vec::new(), Vec::with_capacity(keys.len()));
+        self.index.get_all(keys, &mut found, |it| it);
+        let place = |it: &Option<(_, Location)>| it.map(|it| it.1.place());
+        for run in found.chunk_by(|a, b| place(a) == place(b)) {
+            let Some(segment) = run[0].map(|it| segments.at(it.1)) else {
+                entries.extend(run.iter().map(|_| None));
+                continue;
+            };
+            let (first, live) = (entries.len(), segment.live.lock());
+            entries.extend(run.iter().flatten().zip(&keys[first..]).map(
+                |(&(fingerprint, at), &key)| {
+                    let position = segment.name.first + live.ordinal(at) as u64;
+                    Some(Entry { key, fingerprint, bound: Ballot::MAX, position })
+                },
+            ));
+            drop(live);
+            let totals = segment.totals.lock();
+            for entry in entries[first..].iter_mut().flatten() {
+                entry.bound = highest(&totals, entry.key.namespace, totals.form);
+            }
+        }
+        drop(segments);
+        // The commit that brings a rule may bring records that the rule drops.
+        let is_sweeping = was_sweeping || self.rules.is_sweeping();
+        for entry in &mut entries {
+            if let Some(Entry { key, fingerprint, .. }) = *entry
+                && (fingerprint == Fingerprint::NO_ANSWER || is_sweeping)
+            {
+                *entry = self.entry(&key);
+            }
+        }
+        entries
+    }
+
     fn prefetch(&self, keys: &[Key]) {
         if keys.len() > 1 {
             self.index.prefetch(keys);
@@ -144,8 +181,8 @@ impl WriteStore for State {
         self.read(key, |segment, location| segment.try_record(key, location)).map(transpose)
     }
 
-    fn read_ahead(&self, keys: &[Key]) {
-        self.load(keys);
+    fn read_ahead(&self, keys: &[Key], bytes: u64) -> Vec<Option<SignedWrite>> {
+        self.load(keys, bytes)
     }
 
     fn try_entries(

@@ -65,7 +65,7 @@ fn records_that_are_read_ahead_come_whether_near_apart_absent_or_cold() {
     for file in std::fs::read_dir(&dir).unwrap() {
         _ = File::open(file.unwrap().path()).map(|file| fadvise(file, 0, None, Advice::DontNeed));
     }
-    store.reader.read_ahead(&keys);
+    store.reader.read_ahead(&keys, 1 << 20);
     for key in &keys {
         let expected = Poll::Ready(model.records.get(key).map(|record| record.signed()));
         eventually(|| store.reader.try_write(key).unwrap() == expected);

@@ -1,18 +1,17 @@
 //! One peer's listing, as its follower sees it: what its pages bring, and how large the next should be.
 //!
 //! A peer leaves out the tops that it has been asked about. So it is cheapest if one peer lists ahead in large
-//! pages, and the others follow in small ones. Pages therefore grow unless they name keys that others have.
+//! pages, and the others follow in small ones. Full pages therefore grow, unless they name keys that others have.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::acceptor::PREFETCHED;
 use crate::pass::api::Settings;
-use crate::pass::lookup::Question;
+use crate::pass::lookup::Tops;
 use crate::pass::namespaces::Namespaces;
 use crate::pass::view::Context;
 use quorate_protocol::formats::ballot::Rank;
-use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::pass::{Entries, MAX_NAMESPACES, MAX_PAGE, Page, Wanted};
 use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::Position;
@@ -27,12 +26,10 @@ const MERGE_HASTE: usize = 64;
 /// The most steps that wait for lookups.
 const MOST_STEPS: usize = 64;
 
-type Tops = Arc<Vec<(Rank, State)>>;
-
 /// What a peer has shown.
 enum Step {
     /// Its answers to the lookup with this serial number.
-    Answers(u64, Arc<Question>, Tops),
+    Answers(u64, Arc<Tops>),
     /// The end of a page.
     Cursor(Cursor),
 }
@@ -52,6 +49,8 @@ pub(super) struct Listing {
     pub(super) is_quiet: bool,
     /// Whether others had named most of it.
     pub(super) trails: bool,
+    /// Whether the peer left out so much that the page was not even half full.
+    skips: bool,
     /// The listing leaves out the tops that lookups have shown, so those count as listed. But most will soon be
     /// stored and need no hint, so they wait here for their lookups, and later cursors wait behind them.
     steps: VecDeque<Step>,
@@ -85,6 +84,7 @@ impl Listing {
             page_size: smallest_page(&cx.view.settings),
             is_quiet: false,
             trails: false,
+            skips: false,
             steps: VecDeque::new(),
         }
     }
@@ -99,13 +99,18 @@ impl Listing {
         self.page_size > smallest_page(settings)
     }
 
-    /// How many of its pages may be in flight.
-    pub(super) fn depth(&self, settings: &Settings) -> usize {
-        if self.page_size > settings.page { 2 } else { 1 }
+    /// Whether its pages go ahead of lookups.
+    pub(super) fn hurries(&self, settings: &Settings) -> bool {
+        self.leads(settings) || self.skips
     }
 
-    pub(super) fn hear(&mut self, lookup: u64, question: Arc<Question>, tops: Tops) {
-        self.steps.push_back(Step::Answers(lookup, question, tops));
+    /// How many of its pages may be in flight.
+    pub(super) fn depth(&self, settings: &Settings) -> usize {
+        if self.page_size > settings.page || self.skips { 2 } else { 1 }
+    }
+
+    pub(super) fn hear(&mut self, lookup: u64, tops: Arc<Tops>) {
+        self.steps.push_back(Step::Answers(lookup, tops));
     }
 
     /// Turns answers into hints, up to the first lookup that is not due.
@@ -124,10 +129,9 @@ impl Listing {
         while let Some(step) = self.steps.pop_front_if(is_due) {
             match step {
                 Step::Cursor(cursor) => self.cursor = Some(cursor),
-                Step::Answers(_, question, tops) => {
-                    let Some(pass) = namespaces.get_mut(&question.namespace) else { continue };
-                    question
-                        .unstored(&tops)
+                Step::Answers(_, tops) => {
+                    let Some(pass) = namespaces.get_mut(&tops.namespace()) else { continue };
+                    tops.unstored()
                         .for_each(|shown| _ = pass.listed(cx, member, shown, most_hints));
                 }
             }
@@ -152,7 +156,8 @@ impl Listing {
             let (unsettled, mut news) = (pass.unsettled_keys(), 0);
             for tops in tops.chunks(PREFETCHED) {
                 let tops = pass.books().unless_stored(cx.host, tops);
-                pass.books().acceptor.prefetch(tops.iter().map(|it| it.0));
+                pass.prefetch(tops.iter().map(|it| it.0));
+                pass.session(member).hints.prefetch(tops.iter().map(|it| it.0));
                 for (id, fingerprint) in tops {
                     let top = (id, Rank { ballot: bound, fingerprint });
                     news += usize::from(pass.listed(cx, member, top, most_hints));
@@ -182,11 +187,12 @@ impl Listing {
                 position >= *self.first_end.get_or_insert(position.saturating_add(page.remaining));
             self.remaining = page.remaining;
         }
-        self.is_quiet = 16 * lacked <= listed;
-        self.trails = !is_in_tail && 2 * repeated > listed;
-        self.page_size = largest_page(settings).min(match listed {
-            0 => 2 * self.page_size,
+        self.skips = 2 * listed < self.page_size;
+        self.trails = !self.skips && !is_in_tail && 2 * repeated > listed;
+        self.is_quiet = 16 * lacked <= listed || self.skips && lacked == repeated;
+        self.page_size = largest_page(settings).min(match () {
             _ if self.trails => smallest_page(settings),
+            _ if self.skips => self.page_size,
             _ if self.is_quiet || is_in_tail => MAX_PAGE,
             _ => 4 * self.page_size,
         });

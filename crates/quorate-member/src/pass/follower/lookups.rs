@@ -59,12 +59,12 @@ impl Job {
         if self.fetchers.contains_key(&member) || self.unwanted.contains(&member) {
             return None;
         }
-        let keys = self.lookup.claim(cx.now, member, cx.view.settings.page.div_ceil(4));
-        let Some(claim) = self.lookup.claims().find(|it| it.0 == member) else {
+        let limit = cx.view.settings.page.div_ceil(4);
+        let Some((keys, until)) = self.lookup.claim(cx.now, member, limit) else {
             self.unwanted.push(member);
             return None;
         };
-        self.fetchers.extend([claim]);
+        self.fetchers.insert(member, until);
         let (namespace, ids) = (self.lookup.namespace(), keys.iter().map(|it| it.1).collect());
         Some((Asked::Fetch(serial, namespace, keys), Request::Fetch(namespace, ids)))
     }
@@ -141,7 +141,9 @@ impl Lookups {
         for Job { lookup, unwanted, .. } in self.jobs.values_mut() {
             if lookup.next_wake() <= cx.now && pace.ready() <= cx.now {
                 let pass = namespaces.get_mut(&lookup.namespace()).expect("its namespace is open");
-                pace.spend(cx.now, lookup.poll(cx, pass, out)?);
+                let step = pace.begin(cx);
+                lookup.poll(cx, pass, &step, out)?;
+                pace.spend(cx.now, step.elapsed(cx));
                 unwanted.clear();
                 has_changed = true;
             }
@@ -150,6 +152,7 @@ impl Lookups {
         while self.has_room() && pace.ready() <= cx.now {
             let Some(namespace) = namespaces.take_turn(cx.now) else { break };
             let pass = namespaces.get_mut(&namespace).expect("its namespace is open");
+            let step = pace.begin(cx);
             if let Some(lookup) = Lookup::begin(cx, pass) {
                 let (is_asked, fetchers, unwanted) = Default::default();
                 self.last_serial += 1;
@@ -158,6 +161,9 @@ impl Lookups {
                     Job { lookup, request: None, is_asked, fetchers, unwanted },
                 );
             }
+            // Its own poll would do this next, outside the share.
+            pass.scan(cx)?;
+            pace.spend(cx.now, step.elapsed(cx));
             has_changed = true;
         }
         Ok(has_changed)

@@ -9,18 +9,18 @@ mod peer;
 mod pipeline;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use lookups::Lookups;
 use peer::Peer;
 use pipeline::Asked;
 
-use super::api::Output;
+use super::api::{Output, Settings};
 use super::check::{CheckedReply, Unchecked, signatures_in};
-use super::lookup::Heard;
+use super::lookup::{Heard, Tops};
 use super::namespaces::Namespaces;
-use super::pace::{self, Pace};
+use super::pace::Pace;
 use super::view::{Context, View};
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::pass::{
@@ -32,8 +32,8 @@ use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::{Micros, SECOND};
 
-/// The part of its time that a replica which serves clients spends on lookups is one in this.
-const SHARE: Micros = 2;
+/// How many times its followers' share a replica gives its own repair.
+const SHARES: u32 = 3;
 /// How long a peer that has lied is asked nothing, and one that was slow is the last to be asked for writes.
 const PENALTY: Micros = 10 * SECOND;
 /// How long a peer rests for each signature in its reports.
@@ -52,7 +52,7 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new(least_ration: u64) -> Self {
+    pub(super) fn new(settings: &Settings) -> Self {
         let (peers, lookups) = Default::default();
         Self {
             peers,
@@ -60,7 +60,7 @@ impl Follower {
             serial: 0,
             unlanded: (0, 0),
             wake: 0,
-            pace: Pace::new(SHARE, least_ration),
+            pace: Pace::new(settings.repair_percent.saturating_mul(SHARES), settings.least_ration),
         }
     }
 
@@ -128,8 +128,13 @@ impl Follower {
         self.unlanded = (0, self.unlanded.0);
     }
 
-    pub(super) fn landed(&mut self) {
-        (self.unlanded.1, self.wake) = (0, 0);
+    /// Commits that only serve clients are many, and give no peer anything new to be asked.
+    pub(super) fn landed(&mut self, has_votes: bool) {
+        let awaits_batch = self.peers.values().any(|peer| !peer.missing.0.is_empty());
+        if take(&mut self.unlanded.1) > 0 || !has_votes || !self.lookups.is_empty() || awaits_batch
+        {
+            self.wake = 0;
+        }
     }
 
     /// About how many keys a connected peer has yet to show.
@@ -232,9 +237,16 @@ impl Follower {
         while let Some((asked, reply)) = self.peers.get_mut(&node).and_then(|it| it.pipeline.pop())
         {
             self.wake = 0;
+            let is_listing = matches!(asked, Asked::Page { has_entries: true });
+            let step = asked.is_repair().then(|| self.pace.begin(cx));
             let read = reply.and_then(|reply| {
                 self.read(cx, namespaces, member, asked, reply).ok_or(Offence::UnfitReply)
             });
+            let effort = step.map_or(0, |step| step.elapsed(cx));
+            self.pace.spend(cx.now, effort);
+            if let Some(peer) = self.peers.get_mut(&node).filter(|_| is_listing) {
+                peer.yields_until = cx.now + self.pace.time_for(effort) * cx.view.size() as Micros;
+            }
             read.inspect_err(|_| {
                 // A merge may need every member at once, so it soon gives a liar another chance.
                 let is_needed = namespaces.iter().any(|it| it.books().is_merging());
@@ -265,20 +277,19 @@ impl Follower {
                     && reports.len() <= MAX_REPORTS
                     && (has_entries || entries == 0 && !page.ends_listing);
                 is_fit.then_some(())?;
-                self.pace.spend(cx.now, pace::of_probes(entries));
                 self.pace.charge(cx.now, node, entries as u64);
                 peer.read_page(cx, namespaces, member, (reports, page), (has_entries, is_fenced));
             }
             (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;
                 let stance = (report.namespace == question.namespace).then_some(report.stance)?;
-                let tops = Arc::new(question.read(runs, stance.bounds.ceiling)?);
-                let Some(pass) = namespaces.get_mut(&question.namespace) else { return Some(()) };
+                let tops = Arc::new(Tops::new(question, runs, stance.bounds.ceiling)?);
+                let Some(pass) = namespaces.get_mut(&tops.namespace()) else { return Some(()) };
                 pass.hear(cx, member, report, false);
                 let head_starts = pass.head_starts_of(member).clone();
-                question.surprises(&tops).for_each(|(id, top)| pass.renew_hint(member, id, top));
+                tops.surprises().for_each(|(id, top)| pass.renew_hint(member, &id, top));
                 if let Some(listing) = &mut peer.listing {
-                    listing.hear(serial, question, tops.clone());
+                    listing.hear(serial, tops.clone());
                 }
                 let accepted_in = view.numbers_of_group(&accepted_in);
                 let heard = Heard { member, stance, head_starts, is_fenced, tops, accepted_in };
@@ -288,7 +299,6 @@ impl Follower {
                 for write in &writes {
                     let length = write.as_ref().map_or(0, |write| write.ciphertext().len());
                     self.unlanded.0 += quorate_protocol::storage::size(length) as usize;
-                    self.pace.spend(cx.now, pace::of_write(length));
                 }
                 let writes = keys.into_iter().map(|(index, _)| index).zip(writes);
                 self.lookups.fetched(cx.now, (serial, member), writes);
@@ -330,6 +340,9 @@ impl Follower {
                 peer.distrusted_until = cx.now + PENALTY;
             }
         }
+        if self.peers.values().any(|peer| peer.is_page_due(cx.now)) {
+            self.peers.values_mut().for_each(|peer| peer.join_pull(cx));
+        }
         let load = |(node, peer): (&NodeId, &Peer)| (peer.pipeline.in_flight().len(), *node);
         for (_, node) in BTreeSet::from_iter(self.peers.iter().map(load)) {
             let Some(member) = cx.view.member(node) else { continue };
@@ -353,12 +366,17 @@ impl Follower {
         self.wake = self.wake.min(self.lookups.next_expiry());
     }
 
+    /// When the pace lets a peer be asked for entries.
+    fn listing_ready(&self, node: NodeId, peer: &Peer) -> Micros {
+        self.pace.ready().min(peer.yields_until).max(self.pace.rationed_until(node))
+    }
+
     fn idle_until(&self, cx: Context, node: NodeId, peer: &Peer) -> Micros {
         let is_busy =
             !peer.missing.0.is_empty() || peer.listing.is_some() || !self.lookups.is_empty();
         let soon = if is_busy { cx.now + cx.view.settings.patience / 2 } else { Micros::MAX };
         let times =
-            [peer.ready_at, peer.pull_at, peer.listed_at.1, self.pace.ready_for(node), soon]
+            [peer.ready_at, peer.pull_at, peer.listed_at.1, self.listing_ready(node, peer), soon]
                 .into_iter();
         times.filter(|at| *at > cx.now).min().unwrap_or(Micros::MAX)
     }
@@ -382,7 +400,7 @@ impl Follower {
         let has_leader = self.peers.values().any(leads);
         let turn = peer
             .listing_turn(cx, namespaces, member, has_leader)
-            .filter(|_| self.pace.ready_for(cx.view.node_of(member)) <= cx.now);
+            .filter(|_| self.listing_ready(cx.view.node_of(member), peer) <= cx.now);
         let is_due = peer.is_page_due(cx.now);
         // A peer that always has more still gets every other turn for lookups.
         if (is_due || turn == Some(true)) && !replace(&mut peer.has_pulled, true) {

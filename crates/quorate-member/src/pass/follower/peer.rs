@@ -37,6 +37,8 @@ pub(super) struct Peer {
     pub(super) listing: Option<Listing>,
     /// When it was last asked for entries, and when it may be again.
     pub(super) listed_at: (Micros, Micros),
+    /// Until then its listing gets only the time that lookups leave. So it is sure of one member's part of the share.
+    pub(super) yields_until: Micros,
     /// Its receipts for batches that the replica lacks, and when the first came.
     pub(super) missing: (Vec<Receipt>, Micros),
     /// The namespaces whose minimum ballots and cursors wait for those.
@@ -56,6 +58,13 @@ impl Peer {
         self.pull_at <= now
             && self.missing.0.is_empty()
             && !self.pipeline.in_flight().any(|it| matches!(it, Asked::Page { .. }))
+    }
+
+    /// Brings its next page forward if that is due soon, so that all peers come to be asked in one turn.
+    pub(super) fn join_pull(&mut self, cx: Context) {
+        if self.pull_at <= cx.now + cx.view.settings.period / 2 {
+            self.pull_at = self.pull_at.min(cx.now.max(self.listed_at.1));
+        }
     }
 
     /// Whether it may be asked for entries, and if so whether that goes ahead of lookups.
@@ -80,7 +89,7 @@ impl Peer {
             && self.listed_at.1 <= cx.now
             && in_flight < listing.map_or(1, |it| it.depth(settings))
             && (listing.is_some() || !namespaces.unlisted(cx.now, cx.view, member).is_empty());
-        may_list.then(|| is_overdue || listing.is_some_and(|it| it.leads(settings)))
+        may_list.then(|| is_overdue || listing.is_some_and(|it| it.hurries(settings)))
     }
 
     pub(super) fn pull(

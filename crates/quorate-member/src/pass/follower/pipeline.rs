@@ -21,6 +21,13 @@ pub(super) enum Asked {
     Batches(Vec<(Namespace, Digest)>),
 }
 
+impl Asked {
+    /// Whether reading its reply counts toward repair's share. Live writes wait for receipts and batches.
+    pub(super) fn is_repair(&self) -> bool {
+        !matches!(self, Self::Page { has_entries: false } | Self::Batches(_))
+    }
+}
+
 enum Stage {
     Sent(Micros),
     /// It waits for a poll, or for the signature of an incarnation that it names.

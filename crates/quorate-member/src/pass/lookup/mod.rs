@@ -1,16 +1,18 @@
 //! A lookup: a replica asks all its peers about some keys of one namespace, and stores what is current.
 
+mod question;
 mod usual;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 
 use smallvec::SmallVec;
 
+pub(super) use question::{Question, Tops};
+
 use super::api::Output;
-use super::namespace::Pass;
-use super::pace::{self, DISK_WAIT};
+use super::namespace::{Pass, Taken};
+use super::pace::{DISK_WAIT, Step};
 use super::view::Context;
 use crate::acceptor::Top;
 use quorate_protocol::credential::Holder;
@@ -18,7 +20,7 @@ use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::batch::{Held, SignedWrite};
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::head_start::HeadStarts;
-use quorate_protocol::formats::pass::{RUN, Request, Stance, run_digest};
+use quorate_protocol::formats::pass::{RUN, Stance};
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::record::{Fingerprint, Id, Namespace};
@@ -32,66 +34,6 @@ use quorate_protocol::time::{Micros, SECOND};
 /// How long a reply that trickles in can keep a lookup alive.
 const LONGEST_REPLY: Micros = 70 * SECOND;
 
-/// What a peer is asked. It outlives the lookup, since late answers may still be hints.
-#[derive(Debug)]
-pub(super) struct Question {
-    pub(super) namespace: Namespace,
-    pub(super) ids: Vec<Id>,
-    /// Absent if it wants exact ballots.
-    expected: Option<Vec<Fingerprint>>,
-    is_for_old_group: bool,
-    /// For each key, whether the lookup has found the expected write decided, and the replica has it.
-    is_stored: Vec<AtomicBool>,
-}
-
-impl Question {
-    /// The tops in an answer that are not as expected.
-    pub(super) fn surprises(&self, tops: &[(Rank, State)]) -> impl Iterator<Item = (&Id, Rank)> {
-        let differs =
-            |at: &usize| self.expected.as_ref().is_none_or(|it| it[*at] != tops[*at].0.fingerprint);
-        (0..tops.len()).filter(differs).map(|at| (&self.ids[at], tops[at].0))
-    }
-
-    /// The tops in an answer that the replica may lack.
-    pub(super) fn unstored(&self, tops: &[(Rank, State)]) -> impl Iterator<Item = (Id, Rank)> {
-        let is_stored = |index: &usize| {
-            self.is_stored[*index].load(Relaxed)
-                && self.expected.as_ref().is_some_and(|it| it[*index] == tops[*index].0.fingerprint)
-        };
-        (0..tops.len()).filter(move |it| !is_stored(it)).map(|it| (self.ids[it], tops[it].0))
-    }
-
-    pub(super) fn request(&self) -> Request {
-        let expected =
-            self.expected.as_ref().map(|tops| tops.chunks(RUN).map(run_digest).collect());
-        let Self { namespace, is_for_old_group, .. } = *self;
-        Request::Lookup { namespace, ids: self.ids.clone(), expected, is_for_old_group }
-    }
-
-    /// The top of each key, unless the runs don't fit. A top that is only confirmed is below `ceiling`.
-    pub(super) fn read(
-        &self,
-        runs: Vec<Option<Vec<(Rank, State)>>>,
-        ceiling: Ballot,
-    ) -> Option<Vec<(Rank, State)>> {
-        let confirm = |&fingerprint: &Fingerprint| match fingerprint {
-            Fingerprint::ABSENT => (Rank::ABSENT, State::Final),
-            _ => (Rank { ballot: ceiling.previous(), fingerprint }, State::Final),
-        };
-        let mut tops = Vec::with_capacity(self.ids.len());
-        for (index, run) in runs.into_iter().enumerate() {
-            let length = self.ids.chunks(RUN).nth(index)?.len();
-            match run {
-                Some(run) => tops.extend((run.len() == length).then_some(run)?),
-                None => {
-                    tops.extend(self.expected.as_ref()?.chunks(RUN).nth(index)?.iter().map(confirm))
-                }
-            }
-        }
-        (tops.len() == self.ids.len()).then_some(tops)
-    }
-}
-
 /// One peer's answers.
 pub(super) struct Heard {
     pub(super) member: usize,
@@ -99,7 +41,7 @@ pub(super) struct Heard {
     pub(super) head_starts: HeadStarts,
     /// Whether it knew the latest incarnations.
     pub(super) is_fenced: bool,
-    pub(super) tops: Arc<Vec<(Rank, State)>>,
+    pub(super) tops: Arc<Tops>,
     /// The incarnations in which it could have voted for the accepted ones.
     pub(super) accepted_in: Option<Vec<u32>>,
 }
@@ -118,8 +60,16 @@ struct Own {
 
 impl Own {
     fn of(cx: Context, pass: &Pass, id: Id) -> Option<Self> {
-        let (top, listed) =
-            (pass.books().top(cx.host.store(), id), pass.books().acceptor.latest_top(&id));
+        Self::with(pass, id, pass.books().top(cx.host.store(), id))
+    }
+
+    /// The same with a looser bound, from the fingerprint that the store has just shown.
+    fn by_fingerprint(pass: &Pass, id: Id, stored: Fingerprint) -> Option<Self> {
+        Self::with(pass, id, pass.books().top_over(id, || Rank::at_most(stored)))
+    }
+
+    fn with(pass: &Pass, id: Id, top: Top) -> Option<Self> {
+        let listed = pass.books().acceptor.latest_top(&id);
         let least = listed.map_or(Ballot::ZERO, |top| top.rank.ballot);
         let is_open = listed.is_some_and(|top| top.state != State::Final);
         let own = Self { top, least, is_open, is_disowned: false };
@@ -134,8 +84,8 @@ impl Own {
 enum Stage {
     /// It waits for answers, or has news to act on.
     Asking,
-    /// It wants a write from one of these members. One of them may be fetching it, until some time.
-    Fetching(SmallVec<[u16; 12]>, Option<(usize, Micros)>),
+    /// It wants a write from one of these members. One of them may be fetching it.
+    Fetching(SmallVec<[u16; 12]>, Option<usize>),
     Ended,
 }
 
@@ -157,6 +107,12 @@ impl Wanted {
     fn take(&mut self, member: usize, write: Option<Held>) {
         self.tried.push(member);
         self.fetched.extend(write);
+    }
+
+    fn began_with(&self, own: &Own) -> bool {
+        self.before.is_some_and(|it| {
+            it.top.rank.fingerprint == own.top.rank.fingerprint && it.is_open == own.is_open
+        })
     }
 
     /// The stage in which it asks those of `holders` that it has yet to try, if there are any.
@@ -201,6 +157,12 @@ struct Evidence {
 pub(super) struct Lookup {
     question: Arc<Question>,
     keys: Vec<Wanted>,
+    /// How many of them have ended.
+    ended: usize,
+    /// A bit for each run that may have a key to judge.
+    unjudged: u32,
+    /// No key before this one waits for a member to claim it.
+    unclaimed: usize,
     began: Micros,
     /// How long it waits for slow peers. That doubles with each try.
     patience: Micros,
@@ -215,13 +177,19 @@ pub(super) struct Lookup {
     receiving_at: Micros,
     /// When its keys next need judging.
     stale_at: Micros,
+    /// The run with which judging goes on, if it has made way for clients.
+    paused_at: Option<usize>,
 }
 
 impl Lookup {
     pub(super) fn begin(cx: Context, pass: &mut Pass) -> Option<Self> {
-        let (ids, tries) = Some(pass.take_keys(cx)).filter(|(ids, _)| !ids.is_empty())?;
-        let wanted = |&id: &Id| {
-            let before = Own::of(cx, pass, id);
+        let (taken, tries) = Some(pass.take_keys(cx)).filter(|(taken, _)| !taken.is_empty())?;
+        let wanted = |&Taken { id, stored, expected }: &Taken| {
+            // Its ballot matters only beside another write's.
+            let before = match tries == 0 && stored == expected || stored == Fingerprint::ABSENT {
+                true => Own::by_fingerprint(pass, id, stored),
+                false => Own::of(cx, pass, id),
+            };
             let (fetched, tried) = Default::default();
             Wanted {
                 id,
@@ -233,13 +201,14 @@ impl Lookup {
                 stage: Stage::Asking,
             }
         };
-        let expected = (tries == 0).then(|| ids.iter().map(|id| pass.expected(cx, *id)).collect());
-        let (namespace, is_stored) =
-            (pass.books().namespace(), ids.iter().map(|_| false.into()).collect());
-        let is_for_old_group = cx.view.has_switched();
+        let expected = (tries == 0).then(|| taken.iter().map(|it| it.expected).collect());
+        let (namespace, ids) = (pass.books().namespace(), taken.iter().map(|it| it.id).collect());
         Some(Self {
-            keys: ids.iter().map(wanted).collect(),
-            question: Arc::new(Question { namespace, ids, expected, is_for_old_group, is_stored }),
+            keys: taken.iter().map(wanted).collect(),
+            question: Arc::new(Question::new(namespace, ids, expected, cx.view.has_switched())),
+            ended: 0,
+            unjudged: u32::MAX,
+            unclaimed: taken.len(),
             began: cx.now,
             patience: cx.view.settings.patience << tries.saturating_sub(1).min(6),
             asked: Vec::new(),
@@ -249,6 +218,7 @@ impl Lookup {
             heard_at: cx.now,
             receiving_at: 0,
             stale_at: Micros::MAX,
+            paused_at: None,
         })
     }
 
@@ -257,7 +227,7 @@ impl Lookup {
     }
 
     pub(super) fn is_over(&self) -> bool {
-        self.keys.iter().all(|key| matches!(key.stage, Stage::Ended))
+        self.ended == self.keys.len()
     }
 
     /// The members that have answered, or may be about to.
@@ -292,17 +262,28 @@ impl Lookup {
         }
     }
 
-    /// Gives a member up to `limit` keys to fetch. Each comes with its index.
-    pub(super) fn claim(&mut self, now: Micros, member: usize, limit: usize) -> Vec<(usize, Id)> {
-        let until = now + 5 * self.patience;
-        let claim = |(index, key): (usize, &mut Wanted)| match &mut key.stage {
-            Stage::Fetching(holders, claim @ None) if holders.contains(&(member as u16)) => {
-                *claim = Some((member, until));
-                Some((index, key.id))
+    /// Gives a member up to `limit` keys to fetch, each with its index. Returns until when they are its own.
+    pub(super) fn claim(
+        &mut self,
+        now: Micros,
+        member: usize,
+        limit: usize,
+    ) -> Option<(Vec<(usize, Id)>, Micros)> {
+        let (mut claimed, all) = (Vec::new(), self.keys.len());
+        let first = std::mem::replace(&mut self.unclaimed, all);
+        for (index, key) in self.keys.iter_mut().enumerate().skip(first) {
+            let Stage::Fetching(holders, claimant @ None) = &mut key.stage else { continue };
+            if claimed.len() < limit && holders.contains(&(member as u16)) {
+                *claimant = Some(member);
+                claimed.push((index, key.id));
+            } else {
+                self.unclaimed = self.unclaimed.min(index);
+                if claimed.len() == limit {
+                    break;
+                }
             }
-            _ => None,
-        };
-        self.keys.iter_mut().enumerate().filter_map(claim).take(limit).collect()
+        }
+        (!claimed.is_empty()).then_some((claimed, now + 5 * self.patience))
     }
 
     /// Whether it has waited this long for somebody to fetch a key.
@@ -320,30 +301,26 @@ impl Lookup {
     ) {
         let key = &mut self.keys[index];
         if !matches!(key.stage, Stage::Ended) {
-            let shown = self.heard.iter().find(|it| it.member == member).map(|it| it.tops[index].0);
+            let shown =
+                self.heard.iter().find(|it| it.member == member).map(|it| it.tops.get(index).0);
             let given = write.as_ref().map(|it| it.rank());
             key.is_replaced |=
                 given.zip(shown).is_some_and(|(a, b)| a.fingerprint != b.fingerprint);
             key.take(member, write);
             (key.stage, self.heard_at, self.stale_at) = (Stage::Asking, now, 0);
+            self.unjudged |= 1 << (index / RUN);
         }
     }
 
     /// Lets others fetch the keys that a member has claimed.
     pub(super) fn unclaim(&mut self, member: usize) {
-        for key in &mut self.keys {
-            if let Stage::Fetching(_, claim) = &mut key.stage {
-                claim.take_if(|(claimant, _)| *claimant == member);
+        for (index, key) in self.keys.iter_mut().enumerate() {
+            if let Stage::Fetching(_, claim) = &mut key.stage
+                && claim.take_if(|claimant| *claimant == member).is_some()
+            {
+                self.unclaimed = self.unclaimed.min(index);
             }
         }
-    }
-
-    /// For each key that is being fetched, by whom and until when.
-    pub(super) fn claims(&self) -> impl Iterator<Item = (usize, Micros)> {
-        self.keys.iter().filter_map(|key| match key.stage {
-            Stage::Fetching(_, claim) => claim,
-            _ => None,
-        })
     }
 
     fn deadline(&self) -> Micros {
@@ -358,16 +335,17 @@ impl Lookup {
     /// When it needs polling, apart from its claims.
     pub(super) fn next_wake(&self) -> Micros {
         let last_call = self.last_call.filter(|_| !self.is_last).unwrap_or(Micros::MAX);
-        self.stale_at.min(last_call).min(self.deadline())
+        self.paused_at.map_or(self.stale_at, |_| 0).min(last_call).min(self.deadline())
     }
 
-    /// Judges the keys that have news. Returns about how many microseconds that took.
+    /// Judges the keys that have news, as far as one step allows.
     pub(super) fn poll(
         &mut self,
         cx: Context,
         pass: &mut Pass,
+        step: &Step,
         out: &mut Vec<Output>,
-    ) -> Result<Micros, Damaged> {
+    ) -> Result<(), Damaged> {
         let (view, is_late) = (cx.view, self.deadline() <= cx.now);
         let votes = |it: &Heard| (it.member, it.stance.condition == Condition::Voting);
         if pass.is_basis(view, self.heard.iter().map(votes)) {
@@ -380,31 +358,55 @@ impl Lookup {
             (pass.would_ask(at) || may_come(at)) && self.heard.iter().all(|it| it.member != at)
         };
         let may_wait = !is_late && (0..view.size()).any(is_awaited);
-        self.is_last |= !may_wait || self.last_call.is_some_and(|at| at <= cx.now);
-        self.stale_at = Micros::MAX;
-        let (mut keys, mut effort) = (std::mem::take(&mut self.keys), 0);
-        let fetched = keys.iter().filter(|it| !it.fetched.is_empty());
-        pass.books()
-            .prefetch(cx.host.store(), Vec::from_iter(fetched.map(|it| it.id)).iter().copied());
+        let resumed = self.paused_at.take().filter(|_| !is_late);
+        if resumed.is_none() {
+            self.is_last |= !may_wait || self.last_call.is_some_and(|at| at <= cx.now);
+            self.stale_at = Micros::MAX;
+        }
+        if !self.is_last && self.last_call.is_none() {
+            return Ok(());
+        }
+        let (mut keys, mut has_judged) = (std::mem::take(&mut self.keys), false);
         let mut voters = self.voters(cx, pass, may_wait);
-        for (index, key) in keys.iter_mut().enumerate() {
-            let was_ended = matches!(key.stage, Stage::Ended);
-            if matches!(key.stage, Stage::Asking) && (self.is_last || self.last_call.is_some()) {
-                let usual =
-                    voters.as_mut().and_then(|it| self.judge_usual(cx, pass, it, (index, key)));
-                effort += pace::of_verdict(usual.is_some());
-                key.stage = match usual.map_or_else(|| self.judge(cx, pass, index, key, out), Ok)? {
-                    Stage::Ended if pass.is_unreadable(&key.id) => self.mend(cx, pass, index, key),
-                    stage => stage,
-                };
+        for (number, run) in keys.chunks_mut(RUN).enumerate().skip(resumed.unwrap_or(0)) {
+            if !is_late && self.unjudged >> number & 1 == 0 {
+                continue;
             }
-            if !was_ended && (is_late || matches!(key.stage, Stage::Ended)) {
-                (key.stage, key.stored, key.fetched) = (Stage::Ended, None, SmallVec::new());
-                pass.release(cx, key.id);
+            if std::mem::replace(&mut has_judged, true) && !is_late && step.is_long(cx) {
+                self.paused_at = Some(number);
+                break;
+            }
+            self.unjudged &= !(1 << number);
+            if let Some(voters) = &mut voters {
+                self.begin_run(cx, pass, voters, number * RUN, run);
+            }
+            for (index, key) in (number * RUN..).zip(run) {
+                let was_ended = matches!(key.stage, Stage::Ended);
+                if matches!(key.stage, Stage::Asking) {
+                    let usual =
+                        voters.as_mut().and_then(|it| self.judge_usual(cx, pass, it, (index, key)));
+                    let judged = usual.map_or_else(|| self.judge(cx, pass, index, key, out), Ok)?;
+                    key.stage = match judged {
+                        Stage::Ended if pass.is_unreadable(&key.id) => {
+                            self.mend(cx, pass, index, key)
+                        }
+                        stage => stage,
+                    };
+                    match key.stage {
+                        Stage::Asking => self.unjudged |= 1 << number,
+                        Stage::Fetching(..) => self.unclaimed = self.unclaimed.min(index),
+                        Stage::Ended => {}
+                    }
+                }
+                if !was_ended && (is_late || matches!(key.stage, Stage::Ended)) {
+                    (key.stage, key.stored, key.fetched) = (Stage::Ended, None, SmallVec::new());
+                    pass.release(cx, key.id);
+                    self.ended += 1;
+                }
             }
         }
         self.keys = keys;
-        Ok(effort)
+        Ok(())
     }
 
     /// Replaces an unreadable top with a peer's copy of it. That needs no quorum, since the top stays the same.
@@ -423,7 +425,7 @@ impl Lookup {
             }
             return Stage::Ended;
         }
-        let holders = self.heard.iter().filter(|it| is_own(it.tops[index].0));
+        let holders = self.heard.iter().filter(|it| is_own(it.tops.get(index).0));
         key.fetch_from(cx, self.namespace(), holders.map(|it| it.member)).unwrap_or(Stage::Ended)
     }
 
@@ -431,10 +433,7 @@ impl Lookup {
     ///
     /// A key may also have been written and dropped again. Older answers are then below the [floor](Pass::floor).
     fn unchanged(cx: Context, pass: &Pass, key: &Wanted) -> Option<Own> {
-        let (before, own) = key.before.zip(Own::of(cx, pass, key.id))?;
-        let is_same = before.top.rank.fingerprint == own.top.rank.fingerprint
-            && before.is_open == own.is_open;
-        is_same.then_some(own)
+        Own::of(cx, pass, key.id).filter(|own| key.began_with(own))
     }
 
     /// The answers that count, if they are enough. With too few voters it takes everyone's, whatever is `preferred`.
@@ -455,7 +454,7 @@ impl Lookup {
                 && pass.has_horizons(cx.view, it.head_starts.of(key.id))
         });
         let peers = peers.map(|it| {
-            (it.member, of_key(it.stance, &it.head_starts), it.is_fenced, it.tops[index])
+            (it.member, of_key(it.stance, &it.head_starts), it.is_fenced, it.tops.get(index))
         });
         let stance = of_key(pass.stance(view), &pass.books().durable().head_starts);
         let mine = view.me().map(|me| (me, stance, true, (own.top.rank, own.top.state)));
@@ -504,10 +503,10 @@ impl Lookup {
 
     fn chosen(&self, cx: Context, pass: &Pass, index: usize, own: Own) -> Option<Fingerprint> {
         let heard = self.heard.iter().filter(|it| pass.can_count(cx.view, &it.stance));
-        heard.clone().find(|it| it.tops[index].1 == State::Accepted)?;
+        heard.clone().find(|it| it.tops.get(index).1 == State::Accepted)?;
         let known = cx.view.numbers_of_group(pass.books().accepted_in());
         let mine = cx.view.me().map(|me| (me, (own.top.rank, own.top.state), known.as_deref()));
-        let peers = heard.map(|it| (it.member, it.tops[index], it.accepted_in.as_deref()));
+        let peers = heard.map(|it| (it.member, it.tops.get(index), it.accepted_in.as_deref()));
         let held = peers.chain(mine).map(|(member, (top, state), accepted_in)| Holding {
             member,
             top: top.fingerprint,

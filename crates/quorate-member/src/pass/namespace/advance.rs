@@ -58,7 +58,7 @@ impl Pass {
     }
 
     /// Feeds a comparison's next keys to the agenda, once that has room. Returns when it has more.
-    fn scan(&mut self, cx: Context) -> Result<Micros, Damaged> {
+    pub(in crate::pass) fn scan(&mut self, cx: Context) -> Result<Micros, Damaged> {
         let has_room = !self.agenda.has_fresh() && self.unchecked.len() < cx.view.settings.hints;
         if !has_room || !self.comparison.can_scan(&self.books) {
             return Ok(Micros::MAX);

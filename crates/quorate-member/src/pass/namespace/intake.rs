@@ -6,7 +6,6 @@ use super::Pass;
 use crate::acceptor::{Acceptance, CheckedBatch, Top};
 use crate::pass::hints::Hint;
 use crate::pass::receipts::News;
-use crate::pass::source::Source;
 use crate::pass::view::Context;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
@@ -233,7 +232,7 @@ impl Pass {
         let has_room = session.hints.len() < most || session.hints.get(&new.0).is_some();
         if is_covered && has_room {
             session.hints.add(new.0, new.1);
-            self.agenda.add(new.0, at);
+            self.agenda.add_hinted(new.0, at, member);
         } else {
             session.spoil(cx.now + cx.view.settings.lateness);
         }
@@ -277,16 +276,6 @@ impl Pass {
             && self.stored_rank(cx, id).is_some_and(|own| own.ballot > write.ballot)
     }
 
-    pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) {
-        let is_hinted = |it: &Source| it.session.hints.get(&id).is_some();
-        if self.agenda.len() > 0 && self.sources.iter().any(is_hinted) {
-            let (least, held) = (self.least_wanted(cx.view), self.held(cx, id));
-            for Source { session, .. } in &mut self.sources {
-                session.hints.dismiss(&id, |it| it.is_below(least) || it.is_covered_by(held));
-            }
-        }
-    }
-
     /// Returns the votes and receipts that are due. A replica that has stopped voting gives none.
     pub(in crate::pass) fn landed(&mut self, cx: Context) -> Vec<Acceptance> {
         let mut acceptances = self.books.landed(cx.now);
@@ -298,7 +287,9 @@ impl Pass {
                 .for_each(|writer| self.receipts.note_vote(cx.now, batch.root(), *writer));
             self.count(cx, me, batch.root(), *accepted);
             if self.agenda.len() > 0 {
-                accepted.iter().for_each(|at| self.dismiss_held(cx, batch.writes()[at].key().id));
+                accepted
+                    .iter()
+                    .for_each(|at| _ = self.dismiss_held(cx, batch.writes()[at].key().id));
             }
         }
         acceptances

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Pass;
+use crate::acceptor::PREFETCHED;
 use crate::pass::view::{Context, View};
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::bounds::State;
@@ -11,6 +12,15 @@ use quorate_protocol::incarnation::Condition;
 use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::rules::pass::Allowances;
 use quorate_protocol::time::Micros;
+
+/// A key that is about to be looked up.
+pub(in crate::pass) struct Taken {
+    pub(in crate::pass) id: Id,
+    /// Its top in the store.
+    pub(in crate::pass) stored: Fingerprint,
+    /// The top that the peers most likely hold.
+    pub(in crate::pass) expected: Fingerprint,
+}
 
 impl Pass {
     pub(in crate::pass) fn has_fresh_keys(&self) -> bool {
@@ -46,22 +56,58 @@ impl Pass {
         }
     }
 
-    /// The keys of the next lookup, and the most tries of any.
-    pub(in crate::pass) fn take_keys(&mut self, cx: Context) -> (Vec<Id>, u32) {
-        let (mut ids, tries) = self.agenda.take(cx.now, cx.view.settings.page);
-        self.books.prefetch(cx.host.store(), ids.iter().copied());
-        ids.retain(|id| {
-            self.is_unsettled(cx, *id) || {
-                self.agenda.done(id);
-                false
-            }
-        });
-        (ids, tries)
+    /// A hint that these keys are about to be used. Those of a run were mostly listed by the same members.
+    pub(in crate::pass) fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
+        let Some(first) = ids.clone().next() else { return };
+        self.books.acceptor.prefetch(ids.clone());
+        self.agenda.prefetch(ids.clone());
+        self.unchecked.prefetch(ids.clone());
+        for member in self.agenda.hinters(&first).among(self.sources.len()) {
+            self.session(member).hints.prefetch(ids.clone());
+        }
     }
 
-    /// Dismisses what needs no lookup, and returns whether the key still needs one.
-    fn is_unsettled(&mut self, cx: Context, id: Id) -> bool {
-        self.dismiss_held(cx, id);
+    /// The keys of the next lookup, and the most tries of any.
+    pub(in crate::pass) fn take_keys(&mut self, cx: Context) -> (Vec<Taken>, u32) {
+        let (ids, tries) = self.agenda.take(cx.now, cx.view.settings.page);
+        let mut taken = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(PREFETCHED) {
+            self.prefetch(ids.iter().copied());
+            for (&id, stored) in ids.iter().zip(self.books.stored(cx.host, ids.iter().copied())) {
+                let unlisted = Rank { ballot: Ballot::ZERO, fingerprint: stored };
+                let held = self.books.acceptor.latest_top(&id).map_or(unlisted, |top| top.rank);
+                let hinted = self.dismiss(cx.view, id, |_| held);
+                let expected = hinted.unwrap_or(held).fingerprint;
+                match self.is_in_doubt(cx, id) || hinted.is_some() {
+                    true => taken.push(Taken { id, stored, expected }),
+                    false => self.agenda.done(&id),
+                }
+            }
+        }
+        (taken, tries)
+    }
+
+    /// Dismisses the key's hints that need no lookup. Returns the highest write of the others.
+    pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) -> Option<Rank> {
+        self.dismiss(cx.view, id, |pass| pass.held(cx, id))
+    }
+
+    /// The same, given what it [holds](Pass::held).
+    fn dismiss(&mut self, view: &View, id: Id, held: impl Fn(&Self) -> Rank) -> Option<Rank> {
+        let (mut top, mut highest) = (None, None);
+        for member in self.agenda.hinters(&id).among(view.size()) {
+            let Some(&hint) = self.session(member).hints.get(&id) else { continue };
+            let top = *top.get_or_insert_with(|| held(self));
+            match hint.is_below(self.least_wanted(view)) || hint.is_covered_by(top) {
+                true => self.session_mut(member).hints.dismiss(&id, |_| true),
+                false => highest = highest.max(Some(hint.latest)),
+            }
+        }
+        highest
+    }
+
+    /// Whether its own top needs a lookup, whatever peers have shown.
+    fn is_in_doubt(&mut self, cx: Context, id: Id) -> bool {
         if self.unchecked.get(&id).is_some() && self.is_recent(cx, id) {
             self.unchecked.dismiss(&id, |_| true);
         }
@@ -71,7 +117,6 @@ impl Pass {
             || open.is_some() && self.agenda.is_untried(&id)
             || self.is_unreadable(&id)
             || self.unchecked.get(&id).is_some()
-            || self.sources.iter().any(|source| source.session.hints.get(&id).is_some())
     }
 
     /// Whether the key's top is too new to need comparing.
@@ -86,12 +131,6 @@ impl Pass {
         self.books.is_unreadable(id)
     }
 
-    /// The top that its peers most likely hold.
-    pub(in crate::pass) fn expected(&self, cx: Context, id: Id) -> Fingerprint {
-        let hints = self.sources.iter().filter_map(|source| source.session.hints.get(&id));
-        hints.map(|hint| hint.latest).max().unwrap_or_else(|| self.held(cx, id)).fingerprint
-    }
-
     /// Notes that the key's top is at or above `current`, and that no higher write can be chosen below `through`.
     pub(in crate::pass) fn settle(&mut self, view: &View, id: Id, current: Rank, through: Ballot) {
         self.comparison.note(through.max(current.ballot));
@@ -102,12 +141,13 @@ impl Pass {
         let through = if view.has_switched() { Ballot::MAX } else { through };
         self.has_waived_hints |= view.has_switched() || !view.is_usual();
         let was_vain = self.books.acceptor.staged_tops(&id) == 0;
+        let hinters = self.agenda.hinters(&id).among(view.size());
         let blocks =
             |at: &usize| self.session(*at).hints.get(&id).is_some_and(|it| it.blocks_merge);
         self.has_gained |= !was_vain
             && !self.has_gained
-            && view.faults().include_honest((0..view.size()).filter(blocks));
-        self.sources.iter_mut().for_each(|it| it.settle(id, current, through, was_vain));
+            && view.faults().include_honest(hinters.clone().filter(blocks));
+        hinters.for_each(|at| self.sources[at].settle(id, current, through, was_vain));
     }
 
     /// Notes that a merge need not wait for the key, though the watermark must.
@@ -165,7 +205,8 @@ impl Pass {
         let is_urgent = self.books.is_merging() || self.books.latest().is_restoring;
         // So must the writers that wait for a full table.
         let is_urgent = is_urgent || self.books.acceptor.is_full();
-        match self.is_unsettled(cx, id) {
+        let is_hinted = self.dismiss_held(cx, id).is_some();
+        match self.is_in_doubt(cx, id) || is_hinted {
             true => self.agenda.retry(cx.now, &cx.view.settings, id, is_urgent),
             false => self.agenda.done(&id),
         }

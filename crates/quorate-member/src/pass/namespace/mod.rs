@@ -5,6 +5,8 @@ mod head_starts;
 mod intake;
 mod keys;
 
+pub(super) use keys::Taken;
+
 use super::agenda::Agenda;
 use super::api::Stored;
 use super::books::Books;
@@ -136,7 +138,7 @@ impl Pass {
         for (node, Source { session, .. }) in former.iter().zip(old).filter(|_| has_all_hints) {
             if let Some(member) = view.member(*node) {
                 let hinted = self.sources[member].session.resume(session);
-                hinted.into_iter().for_each(|id| self.agenda.add(id, None));
+                hinted.into_iter().for_each(|id| self.agenda.add_hinted(id, None, member));
             }
         }
         if self.unchecked.len() > 0 || self.has_forgotten_keys || self.comparison.is_scanning() {

@@ -16,6 +16,7 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::storage::writes::{Change, Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Damaged, Position, Usage};
+use quorate_protocol::time::Micros;
 
 use crate::samples::writer;
 
@@ -35,6 +36,10 @@ pub struct Disk {
     pub unreadable: BTreeSet<Key>,
     /// Whether every third read has to wait.
     pub is_cold: bool,
+    /// The time that reads have taken, at 1 µs for an entry and 4 µs for a write.
+    pub busy: Cell<Micros>,
+    /// The next read of a write takes this much longer.
+    pub pause: Cell<Micros>,
     reads: Cell<u64>,
     pub is_full: bool,
     pub drops: usize,
@@ -111,6 +116,7 @@ impl Disk {
 
 impl WriteStore for Disk {
     fn entry(&self, key: &Key) -> Option<Entry> {
+        self.busy.update(|it| it + 1);
         let position = *self.index.get(key)?;
         let fingerprint = self.log[&position].0.rank().fingerprint;
         let bound = self.bounds[&(position >> self.segment_bits, key.namespace)];
@@ -121,6 +127,7 @@ impl WriteStore for Disk {
         if self.unreadable.contains(key) {
             return Err(Damaged::Record(*key));
         }
+        self.busy.update(|it| it + 4 + self.pause.take());
         let write = || Poll::Ready(self.top(key).map(|(write, _)| write.signed()));
         Ok(if self.must_wait() { Poll::Pending } else { write() })
     }
@@ -167,6 +174,10 @@ impl Host for Disk {
 
     fn feed_end(&self) -> Position {
         self.end
+    }
+
+    fn stopwatch(&self) -> Micros {
+        self.busy.get()
     }
 
     fn usage(&self) -> Usage {

@@ -57,6 +57,8 @@ pub struct Puppet {
     /// Whether it tells lookups that every key is absent, and the state that it gives "absent".
     pub answers_absent: bool,
     pub absent_state: State,
+    /// Whether it confirms the runs that are as expected, in place of spelling them out.
+    pub confirms: bool,
     /// Whether fetches get its tops, and what they get in their place.
     pub gives_writes: bool,
     pub forged: Option<SignedWrite>,
@@ -104,18 +106,25 @@ impl Puppet {
                 }
                 (report(self), Body::Page(page))
             }
-            Request::Lookup { ids, is_for_old_group, .. } => {
+            Request::Lookup { ids, expected, is_for_old_group, .. } => {
                 let show = |state| match state {
                     State::Accepted if is_for_old_group && self.has_new_accepts => State::Copied,
                     state => state,
                 };
-                let top = |id| {
+                let top = |id: &Id| {
                     self.tops
                         .get(id)
                         .filter(|_| !self.answers_absent)
                         .map_or((Rank::ABSENT, self.absent_state), |it| (it.0.rank(), show(it.1)))
                 };
-                let runs = ids.chunks(RUN).map(|run| Some(run.iter().map(top).collect())).collect();
+                let answer = |(number, ids): (usize, &[Id])| {
+                    let run = Vec::from_iter(ids.iter().map(top));
+                    let digest = run_digest(&Vec::from_iter(run.iter().map(|it| it.0.fingerprint)));
+                    let is_expected = run.iter().all(|it| it.1 == State::Final)
+                        && expected.as_ref().is_some_and(|it| it[number] == digest);
+                    Some(run).filter(|_| !(self.confirms && is_expected))
+                };
+                let runs = ids.chunks(RUN).enumerate().map(answer).collect();
                 (report(self), Body::Answers(runs, self.accepted_in.clone()))
             }
             Request::Fetch(_, ids) => {
@@ -241,6 +250,7 @@ impl Bench {
             has_new_accepts: false,
             answers_absent: false,
             absent_state: State::Final,
+            confirms: false,
             gives_writes: true,
             forged: None,
             ignores: |_| false,

@@ -178,9 +178,9 @@ fn a_request_past_the_limits_is_an_offence() {
 }
 
 #[test]
-fn a_member_that_serves_clients_gives_its_followers_a_seventh_of_its_time() {
-    let served = |has_clients: bool| {
-        let mut bench = feeding(quick(), true);
+fn a_member_that_serves_clients_gives_its_followers_their_share_of_its_time() {
+    let served = |repair_percent: u32, has_clients: bool| {
+        let mut bench = feeding(Settings { repair_percent, ..quick() }, true);
         let (end, mut writes) = (bench.now + SECOND, 0);
         while bench.now < end {
             if has_clients {
@@ -195,9 +195,10 @@ fn a_member_that_serves_clients_gives_its_followers_a_seventh_of_its_time() {
         }
         writes
     };
-    // It counts 4 µs for a write.
-    assert_eq!(served(false), 250_000);
-    assert!((30_000..37_000).contains(&served(true)));
+    // This disk takes 4 µs for a write, and sending it counts too.
+    assert_eq!(served(14, false), 250_000);
+    assert!((30_000..37_000).contains(&served(14, true)));
+    assert!((10_000..12_500).contains(&served(5, true)));
 }
 
 /// Each of its merges has a new incarnation and a new session, and looks up 500 keys.

@@ -8,6 +8,7 @@ mod feeder;
 mod groups;
 mod horizons;
 mod merges;
+mod pace;
 mod scopes;
 mod sessions;
 mod stalls;

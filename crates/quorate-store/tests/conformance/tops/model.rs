@@ -96,6 +96,14 @@ impl Tops {
 
     #[track_caller]
     pub fn check(&self, reader: &Reader) {
+        let keys = Vec::from_iter(self.known.iter().copied());
+        let together = reader.entries(&keys).into_iter().zip(reader.read_ahead(&keys, 1 << 20));
+        for (key, (entry, write)) in keys.iter().zip(together) {
+            let top = self.tops.get(key);
+            assert_eq!(entry.map(|it| it.fingerprint), top.map(|it| it.rank.fingerprint));
+            assert!(entry.map(|it| it.bound) >= top.map(|it| it.rank.ballot));
+            assert!(write.is_none() || write.as_ref() == top.map(|it| &it.write));
+        }
         for key in &self.known {
             let (top, entry) = (self.tops.get(key), reader.entry(key));
             assert_eq!(

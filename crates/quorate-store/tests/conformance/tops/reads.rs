@@ -56,6 +56,8 @@ fn a_listing_passes_over_segments_below_its_ballot_and_gives_each_top_its_positi
     let (listed, stretches) = list(&store.reader, NAMESPACE, Ballot::at(Era::FIRST, 190 * SECOND));
     assert_eq!((listed.len(), stretches), (40, 6));
     assert!(listed.iter().all(|(key, entry)| store.reader.entry(key) == Some(*entry)));
+    let (keys, entries): (Vec<_>, Vec<_>) = listed.iter().map(|it| (*it.0, Some(*it.1))).unzip();
+    assert_eq!(store.reader.entries(&keys), entries);
     assert_eq!(list(&store.reader, OTHER, Ballot::ZERO).1, 1);
 }
 
