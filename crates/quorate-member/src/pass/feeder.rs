@@ -6,6 +6,7 @@ use std::task::{Poll, ready};
 use super::api::{Output, Settings};
 use super::namespace::Pass;
 use super::namespaces::Namespaces;
+use super::outgoing::Outgoing;
 use super::pace::{DISK_WAIT, Pace, Step};
 use super::ration;
 use super::view::Context;
@@ -72,7 +73,8 @@ impl Listing {
 struct Feed {
     issuer: u64,
     slots: SlotSet,
-    receipts: VecDeque<Receipt>,
+    /// The number of the next receipt that it is owed.
+    next_receipt: u64,
     /// The namespaces whose reports have changed.
     unreported: BTreeSet<Namespace>,
     /// The digests of the evidence that it last sent of each.
@@ -92,6 +94,7 @@ pub(super) struct Feeder {
     requests: VecDeque<(NodeId, VecDeque<Request>)>,
     /// Marks its cursors. Another's may be of a feed that has since been rolled back.
     issuer: u64,
+    outgoing: Outgoing,
     /// Where the feed ended when the last commit landed and gave its receipts.
     receipted: Option<Cursor>,
     /// Until then, those that are left wait for the disk.
@@ -123,7 +126,10 @@ fn keys_in(request: &Request, body: &Body, bytes: u64) -> u64 {
     match (request, body) {
         (Request::Lookup { ids, expected: Some(_), .. }, _) => ids.len() as u64,
         (Request::Lookup { ids, .. }, _) => of_writes(ids.len()),
-        (_, Body::Page(page)) => page.entries.iter().map(|it| it.tops.len() as u64).sum(),
+        (_, Body::Page(page)) => {
+            let repeated = if page.is_replay { page.receipts.len() } else { 0 };
+            (repeated + page.entries.iter().map(|it| it.tops.len()).sum::<usize>()) as u64
+        }
         (_, Body::Writes(writes)) => of_writes(writes.len()),
         (_, Body::Batches(batches)) => of_writes(batches.len()),
         _ => 0,
@@ -132,9 +138,9 @@ fn keys_in(request: &Request, body: &Body, bytes: u64) -> u64 {
 
 impl Feeder {
     pub(super) fn new(issuer: u64, settings: &Settings) -> Self {
-        let (feeds, requests, receipted) = Default::default();
+        let (feeds, requests, outgoing, receipted) = Default::default();
         let pace = Pace::new(settings.repair_percent, settings.least_ration);
-        Self { feeds, requests, issuer, receipted, stalled_until: 0, pace }
+        Self { feeds, requests, issuer, outgoing, receipted, stalled_until: 0, pace }
     }
 
     pub(super) fn request(&mut self, follower: NodeId, request: Request) -> Result<(), Offence> {
@@ -156,17 +162,21 @@ impl Feeder {
         self.requests.retain(|(other, _)| *other != follower);
     }
 
-    /// Every follower must begin again.
+    /// Every follower must begin again, with a listing. The replica may store writes that it gives no receipts for.
     pub(super) fn close_all(&mut self) {
+        self.outgoing.break_off();
         self.feeds.clear();
     }
 
     /// A follower that is too far behind loses its session, and lists what it has missed.
-    pub(super) fn send_receipt(&mut self, receipt: &Receipt, limit: usize) {
-        self.feeds.retain(|_, feed| {
-            feed.receipts.push_back(receipt.clone());
-            feed.receipts.len() <= limit
-        });
+    pub(super) fn send_receipt(&mut self, now: Micros, receipt: Receipt, limit: usize) {
+        self.outgoing.push(now, receipt, limit);
+        self.feeds.retain(|_, feed| self.outgoing.reaches(feed.next_receipt));
+    }
+
+    pub(super) fn forget_receipts(&mut self, now: Micros) {
+        let unsent = self.feeds.values().map(|feed| feed.next_receipt).min();
+        self.outgoing.forget(now, unsent.unwrap_or(u64::MAX));
     }
 
     /// It has been given the receipts of all that is stored before this place.
@@ -237,7 +247,8 @@ impl Feeder {
             self.feeds.remove(&follower);
             // A newcomer stands for the members that have left, so no merge may count it before it has theirs.
             if cx.view.me().is_some() && cx.view.group().scope.slots.covers(slots) {
-                self.feeds.insert(follower, Feed::new(self.issuer, slots.clone(), namespaces));
+                let feed = Feed::new(self.issuer, slots.clone(), self.outgoing.end(), namespaces);
+                self.feeds.insert(follower, feed);
             }
         }
         // A follower can name namespaces without end.
@@ -245,12 +256,26 @@ impl Feeder {
         self.feeds.retain(|_, feed| feed.sent.len() + feed.unreported.len() <= most);
         let closed = Poll::Ready(Ok((Vec::new(), Body::Closed)));
         let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
-        let step = self.pace.begin(cx);
+        let (step, receipts) = (self.pace.begin(cx), (&self.outgoing, self.receipted));
         let served = match request {
-            Request::Open(_) => feed.page(cx, namespaces, self.receipted, 0, &step),
+            Request::Open(_) => feed.page(cx, namespaces, receipts, 0, &step),
             Request::Pull { again, list, entries } => {
+                let is_replay = *entries > 0 && feed.rewind(cx, &self.outgoing, list);
                 feed.begin(std::mem::take(again), std::mem::take(list));
-                feed.page(cx, namespaces, self.receipted, *entries as usize, &step)
+                let mut served = feed.page(
+                    cx,
+                    namespaces,
+                    receipts,
+                    if is_replay { 0 } else { *entries as usize },
+                    &step,
+                );
+                if let Poll::Ready(Ok((_, Body::Page(page)))) = &mut served
+                    && is_replay
+                    && !page.has_more
+                {
+                    (page.is_replay, page.ends_listing, feed.listing) = (true, true, None);
+                }
+                served
             }
             Request::Lookup { namespace, ids, expected, is_for_old_group } => {
                 match namespaces.get(namespace) {
@@ -280,11 +305,16 @@ impl Feeder {
     }
 }
 
+/// The most in one page.
+fn most_receipts(cx: Context) -> usize {
+    MAX_PAGE.min(4 * cx.view.settings.page)
+}
+
 impl Feed {
-    fn new(issuer: u64, slots: SlotSet, namespaces: &Namespaces) -> Self {
-        let (receipts, sent, answers) = Default::default();
+    fn new(issuer: u64, slots: SlotSet, next_receipt: u64, namespaces: &Namespaces) -> Self {
+        let (sent, answers) = Default::default();
         let unreported = namespaces.names().collect();
-        Self { issuer, slots, receipts, unreported, sent, listing: None, answers, stretches: 0 }
+        Self { issuer, slots, next_receipt, unreported, sent, listing: None, answers, stretches: 0 }
     }
 
     /// What the tops that its listing has looked at count for. Leaving one out is several times cheaper than naming it.
@@ -294,6 +324,17 @@ impl Feed {
 
     fn wants(&self, ids: &[Id]) -> bool {
         ids.iter().all(|id| self.slots.contains(slot(id)))
+    }
+
+    /// Goes back to the receipts that all of a listing's namespaces ask for, if one page can hold those.
+    fn rewind(&mut self, cx: Context, outgoing: &Outgoing, list: &[Wanted]) -> bool {
+        let asked = |it: &Wanted| {
+            let number = it.from.filter(|from| from.issuer == self.issuer).and(it.receipts);
+            number.filter(|number| outgoing.reaches(*number))
+        };
+        let first = list.iter().map(asked).min().flatten().map(|it| it.min(self.next_receipt));
+        let first = first.filter(|it| outgoing.from(*it).len() <= most_receipts(cx));
+        first.inspect(|first| self.next_receipt = *first).is_some()
     }
 
     fn begin(&mut self, again: Vec<Namespace>, list: Vec<Wanted>) {
@@ -340,12 +381,12 @@ impl Feed {
         &mut self,
         cx: Context,
         namespaces: &Namespaces,
-        receipted: Option<Cursor>,
+        (outgoing, receipted): (&Outgoing, Option<Cursor>),
         entries: usize,
         step: &Step,
     ) -> Served<(Vec<Report>, Body)> {
-        let limit = MAX_PAGE.min(4 * cx.view.settings.page);
-        let has_all_receipts = self.receipts.len() <= limit;
+        let (owed, limit) = (outgoing.from(self.next_receipt), most_receipts(cx));
+        let has_all_receipts = owed.len() <= limit;
         // Each head start takes the room of a report, as does each certificate beyond the usual three.
         let ahead = |it| {
             namespaces.get(it).map_or(0, |it| {
@@ -358,12 +399,11 @@ impl Feed {
         });
         let fitting = fitting.count();
         let has_more = !has_all_receipts || self.unreported.len() > fitting;
-        let mut page =
-            Page { has_more, receipted: receipted.filter(|_| !has_more), ..Page::default() };
+        let mut page = Page { has_more, ..Page::default() };
         if entries > 0 && !has_more {
             // Receipts go out even while the listing waits for the disk.
             let listed = self.list(cx, entries, &mut page, step)?;
-            if listed.is_pending() && self.receipts.is_empty() {
+            if listed.is_pending() && owed.len() == 0 {
                 return Poll::Pending;
             }
         }
@@ -371,7 +411,9 @@ impl Feed {
             let ceiling = namespaces.get(namespace).map(|it| it.books().acceptor.staged_ceiling());
             *bound = ceiling.map_or(*bound, |ceiling| ceiling.previous().min(*bound));
         }
-        page.receipts.extend(self.receipts.drain(..limit.min(self.receipts.len())));
+        page.receipts.extend(owed.take(limit).cloned());
+        self.next_receipt += page.receipts.len() as u64;
+        page.receipted = receipted.filter(|_| !has_more).map(|place| (place, self.next_receipt));
         let mut reports = Vec::new();
         while has_all_receipts && reports.len() < fitting {
             let Some(namespace) = self.unreported.pop_first() else { break };

@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `view` | The group, its incarnations and the operator's overrides |
 //! | `follower`, `lookup`, `check` | The sessions to peers, and the questions on them |
-//! | `feeder` | Followers' sessions |
+//! | `feeder`, `outgoing` | Followers' sessions, and the receipts for them |
 //! | `namespaces`, `namespace` | Each namespace's pass, which is made of the parts below |
 //! | `books`, `settling` | Its acceptor and its ledger |
 //! | `receipts` | Who has accepted its recent batches |
@@ -33,6 +33,7 @@ mod hints;
 mod lookup;
 mod namespace;
 mod namespaces;
+mod outgoing;
 mod pace;
 mod ration;
 mod receipts;
@@ -634,6 +635,7 @@ impl Passes {
             self.follow_restores();
             self.tell_ceilings();
             self.review_damage(host.store());
+            self.feeder.forget_receipts(now.steady);
             let usage = host.usage();
             for pace in [&mut self.feeder.pace, &mut self.follower.pace] {
                 pace.rations.fit(now.steady, usage);
@@ -725,7 +727,7 @@ impl Passes {
                 let Acceptance { batch, accepted, .. } = &acceptance;
                 let accepted = (accepted.len() < batch.writes().len()).then_some(*accepted);
                 let receipt = Receipt { namespace, root: batch.root(), accepted };
-                self.feeder.send_receipt(&receipt, self.view.settings.unsent_receipts);
+                self.feeder.send_receipt(now, receipt, self.view.settings.unsent_receipts);
                 let keys = ration::of_writes(batch.writes().len() as u64, batch.weight() as u64);
                 for pace in [&mut self.feeder.pace, &mut self.follower.pace] {
                     pace.rations.credit(keys);

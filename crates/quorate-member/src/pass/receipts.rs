@@ -23,6 +23,8 @@ struct Tallied {
     /// By member.
     accepted: Vec<Bitmap>,
     chosen: Bitmap,
+    /// The chosen writes that the replica has stored without accepting them.
+    stored: Bitmap,
     /// Votes that its writer has sent. They are checked only once its receipts are late.
     spare: Option<Arc<BatchVotes>>,
     is_late: bool,
@@ -34,7 +36,7 @@ pub(super) struct News {
     pub(super) writes: Names,
     /// Those that the replica has not been told were chosen since it accepted them.
     pub(super) chosen: Bitmap,
-    /// Those that the member has accepted, and the replica has not.
+    /// Those that the member has accepted, and the replica has neither accepted nor stored.
     pub(super) missed: Bitmap,
 }
 
@@ -74,6 +76,7 @@ impl Receipts {
                 writes,
                 accepted: vec![Bitmap::EMPTY; view.size()],
                 chosen: Bitmap::EMPTY,
+                stored: Bitmap::EMPTY,
                 spare: None,
                 is_late: false,
             }
@@ -99,13 +102,17 @@ impl Receipts {
         let own = view.me().map_or(Bitmap::EMPTY, |me| batch.accepted[me]);
         let told = if view.me() == Some(member) { batch.chosen - bits } else { batch.chosen };
         batch.chosen = batch.chosen | chosen;
-        let (chosen, missed) = (batch.chosen - told, (bits & all) - own);
+        let (chosen, missed) = (batch.chosen - told, (bits & all) - own - batch.stored);
         let news = News { writes: batch.writes.clone(), chosen, missed };
         if own & batch.chosen == all {
             batch.spare = None;
             self.weight -= std::mem::take(&mut batch.writes).len();
         }
         news
+    }
+
+    pub(super) fn note_stored(&mut self, root: &Digest, stored: Bitmap) {
+        self.batches.entry(*root).and_modify(|batch| batch.stored = batch.stored | stored);
     }
 
     /// Notes that these writes were chosen.

@@ -42,6 +42,10 @@ pub(super) struct Session {
     /// Whatever the peer has accepted or merged before this place is held, hinted or looked up. No listing need
     /// repeat that.
     cursor: Option<Cursor>,
+    /// If receipts have brought the cursor there, the number of the next. A replay of them can stand for a listing.
+    next_receipt: Option<u64>,
+    /// Whether a replay has, and the replica has yet to account for some of its receipts.
+    is_replaying: bool,
     /// How many of its hints have lately come to nothing.
     vain_hints: usize,
     /// How many listings in a row have shed a hint and brought no write.
@@ -87,6 +91,7 @@ impl Source {
     /// The peer has a new incarnation. Its cursor names its process, and so ends only with that.
     pub(super) fn supersede(&mut self) {
         self.session.close();
+        self.session.next_receipt = None;
         (self.claim, self.endorsement, self.evidence) = (Ballot::ZERO, None, Evidence::default());
         (self.head_starts, self.has_had_head_start) = (HeadStarts::default(), false);
     }
@@ -116,6 +121,8 @@ impl Session {
             minimum: Ballot::ZERO,
             hints: Hints::new(seed),
             cursor: None,
+            next_receipt: None,
+            is_replaying: false,
             vain_hints: 0,
             wasted_listings: 0,
         }
@@ -125,11 +132,13 @@ impl Session {
     pub(super) fn close(&mut self) {
         (self.stage, self.stance, self.listed) = (Stage::Unlisted(0), None, None);
         (self.paged, self.minimum) = (Ballot::ZERO, Ballot::ZERO);
+        self.is_replaying = false;
     }
 
     /// Takes over the hints and the cursor of a session from before a merge began. Returns the hinted keys.
     pub(super) fn resume(&mut self, earlier: Self) -> Vec<Id> {
         (self.hints, self.cursor) = (earlier.hints, earlier.cursor);
+        self.next_receipt = earlier.next_receipt;
         self.hints.block_merge_again()
     }
 
@@ -149,6 +158,19 @@ impl Session {
         self.stage == Stage::Following
     }
 
+    pub(super) fn is_replaying(&self) -> bool {
+        self.is_replaying
+    }
+
+    pub(super) fn next_receipt(&self) -> Option<u64> {
+        self.next_receipt
+    }
+
+    /// Its listing has ended in a replay, whose receipts are about to be counted.
+    pub(super) fn begin_replay(&mut self) {
+        self.is_replaying = self.is_following();
+    }
+
     pub(super) fn hear(&mut self, stance: Stance, is_in_page: bool) {
         self.stance = Some(stance);
         if is_in_page {
@@ -156,7 +178,7 @@ impl Session {
         }
         // The peer's merge has brought it writes for which it gives no receipts.
         if self.is_following() && self.listed.is_some_and(|it| it.condition != stance.condition) {
-            self.stage = Stage::Unlisted(0);
+            self.spoil(0);
         }
     }
 
@@ -171,7 +193,7 @@ impl Session {
             || then.endorsed > now.endorsed
             || then.horizon.ballot > now.horizon.ballot;
         if has_fallen && self.is_following() {
-            self.stage = Stage::Unlisted(retry_at);
+            self.spoil(retry_at);
         }
     }
 
@@ -192,15 +214,16 @@ impl Session {
 
     /// The listing has reached a place. That counts only if it has shed no hint.
     pub(super) fn reach(&mut self, cursor: Option<Cursor>) {
-        self.move_cursor(cursor.filter(|_| self.is_listing()));
+        self.move_cursor(cursor.filter(|_| self.is_listing()), None);
     }
 
-    fn move_cursor(&mut self, cursor: Option<Cursor>) {
+    fn move_cursor(&mut self, cursor: Option<Cursor>, next_receipt: Option<u64>) {
         let Some(cursor) = cursor else { return };
         let is_past = |it: Cursor| it.issuer == cursor.issuer && it.position > cursor.position;
         if !self.cursor.is_some_and(is_past) {
             self.cursor = Some(cursor);
         }
+        self.next_receipt = next_receipt;
     }
 
     /// `is_fenced` says whether the peer knew the latest incarnations. Members that don't vote count only
@@ -229,17 +252,20 @@ impl Session {
     }
 
     /// Every receipt of the last page has been accounted for.
-    pub(super) fn end_page(&mut self, receipted: Option<Cursor>) {
+    pub(super) fn end_page(&mut self, receipted: Option<(Cursor, u64)>) {
         if self.is_following() {
-            self.minimum = self.paged;
+            (self.minimum, self.is_replaying) = (self.paged, false);
             // A merge gives no receipts for what it stores.
             let votes = self.listed.is_some_and(|it| it.condition == Condition::Voting);
-            self.move_cursor(receipted.filter(|_| votes));
+            let (cursor, next_receipt) = receipted.filter(|_| votes).unzip();
+            self.move_cursor(cursor, next_receipt);
         }
     }
 
     /// The follower has let one of the peer's writes go. Its minimum stays where it is until another listing ends.
     pub(super) fn spoil(&mut self, retry_at: Micros) {
+        self.next_receipt = None;
+        self.listed.take_if(|_| std::mem::take(&mut self.is_replaying));
         self.stage = match self.stage {
             Stage::Listing | Stage::Spoiled => Stage::Spoiled,
             Stage::Following => Stage::Unlisted(retry_at),
@@ -272,7 +298,8 @@ impl Session {
     /// How far it covers the namespace, for a follower with this ceiling.
     pub(super) fn cover(&self, member: usize, ceiling: Ballot) -> Option<Cover> {
         let Stance { condition, bounds, .. } = self.listed?;
-        let is_merged = !self.hints.block_merge() && bounds.ceiling <= ceiling;
+        let is_merged =
+            !self.hints.block_merge() && !self.is_replaying && bounds.ceiling <= ceiling;
         let allows = self.minimum.min(self.hints.allows());
         Some(Cover { member, condition, endorsed: bounds.endorsed, allows, is_merged })
     }

@@ -111,8 +111,10 @@ fn the_longest_replies_that_a_peer_can_ask_for_fit_in_a_frame() {
     }
 
     let peer = follow(&mut group, 1, 0);
-    let (again, list) =
-        (Vec::new(), vec![pass::Wanted { namespace, least: Ballot::ZERO, from: None }]);
+    let (again, list) = (
+        Vec::new(),
+        vec![pass::Wanted { namespace, least: Ballot::ZERO, from: None, receipts: None }],
+    );
     for asked in [
         pass::Request::Pull { again, list, entries: u32::MAX },
         pass::Request::Fetch(namespace, (0..MAX_ASKED).map(id).collect()),

@@ -44,6 +44,9 @@ pub struct Wanted {
     pub least: Ballot,
     /// So may those before this place, which an earlier listing has reached.
     pub from: Option<Cursor>,
+    /// If that place came with a page's receipts, [how many those were](Page::receipted). The peer may then repeat the
+    /// later ones in place of a listing.
+    pub receipts: Option<u64>,
 }
 
 /// What a follower asks.
@@ -170,8 +173,10 @@ pub struct Page {
     pub ends_listing: bool,
     /// The listing has shown every wanted top before this place.
     pub cursor: Option<Cursor>,
-    /// The session has given the receipts of all that was accepted before this place.
-    pub receipted: Option<Cursor>,
+    /// The session has given the receipts of all that was accepted before this place, and the next has this number.
+    pub receipted: Option<(Cursor, u64)>,
+    /// Whether its receipts go back to those that the listing asked for, and so are all of that listing.
+    pub is_replay: bool,
     /// About how many tops it has yet to pass. No answer depends on that.
     pub remaining: u64,
     /// Whether receipts or reports were left for the next page.

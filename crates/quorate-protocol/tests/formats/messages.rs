@@ -94,8 +94,10 @@ pub fn requests() -> Vec<(&'static str, Request)> {
     let challenges = vec![Challenge::new(&KEY, &vote)];
     let votes = BatchVotes { root, epoch: 1, votes: vec![(Bitmap::all(2), vote)] };
     let from = Some(Cursor { issuer: 18, position: 19 });
-    let (again, list) =
-        (vec![NAMESPACE], vec![pass::Wanted { namespace: NAMESPACE, least: BALLOT, from }]);
+    let (again, list) = (
+        vec![NAMESPACE],
+        vec![pass::Wanted { namespace: NAMESPACE, least: BALLOT, from, receipts: Some(22) }],
+    );
     let (namespace, expected) = (NAMESPACE, Some(vec![root]));
     let cursor = Cursor { issuer: 15, position: 16 };
     let after = Some(Topic::Charter(NAMESPACE));
@@ -222,7 +224,8 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
     let (id, root, top) = (KEY.id, batch().root(), write().rank());
     let page = Page {
         cursor: Some(Cursor { issuer: 18, position: 19 }),
-        receipted: Some(Cursor { issuer: 18, position: 20 }),
+        receipted: Some((Cursor { issuer: 18, position: 20 }, 21)),
+        is_replay: false,
         receipts: vec![Receipt { namespace: NAMESPACE, root, accepted: Some(Bitmap::all(1)) }],
         entries: vec![Entries {
             namespace: NAMESPACE,

@@ -69,11 +69,15 @@ impl Listing {
     /// Begins one of the namespaces that are due.
     pub(super) fn begin(cx: Context, namespaces: &mut Namespaces, member: usize) -> Self {
         let mut names = namespaces.unlisted(cx.now, cx.view, member);
+        // Those that a replay may serve go first, by themselves.
+        let next_receipt = |it: &Namespace| namespaces.get(it)?.session(member).next_receipt();
+        let receipts = names.iter().filter_map(next_receipt).max();
+        names.retain(|it| receipts.is_none() || next_receipt(it) == receipts);
         names.truncate(MAX_NAMESPACES);
         let begin = |&namespace: &Namespace| {
             let pass = namespaces.get_mut(&namespace).expect("it was just named");
             let from = pass.session_mut(member).begin_listing();
-            Wanted { namespace, least: pass.least_wanted(cx.view), from }
+            Wanted { namespace, least: pass.least_wanted(cx.view), from, receipts }
         };
         Self {
             wanted: names.iter().map(begin).collect(),
@@ -171,7 +175,7 @@ impl Listing {
             in_vain += pass.session_mut(member).take_vain_hints() / haste;
         }
         // A peer that has hidden the listing's end has none left, and would give empty pages for ever.
-        self.is_unasked |= page.cursor.is_none() && !page.has_more;
+        self.is_unasked |= page.cursor.is_none() && !page.has_more && !page.is_replay;
         self.steps.extend(page.cursor.map(Step::Cursor));
         let is_due = page.ends_listing || namespaces.is_congested(member);
         self.take_answers(cx, namespaces, member, |_| is_due);
@@ -204,12 +208,15 @@ impl Listing {
         cx: Context,
         namespaces: &mut Namespaces,
         member: usize,
-        is_fenced: bool,
+        (is_fenced, is_replay): (bool, bool),
     ) -> Vec<Namespace> {
         for Wanted { namespace, .. } in &self.wanted {
             if let Some(session) = namespaces.get_mut(namespace).map(|it| it.session_mut(member)) {
                 session.reach(self.cursor);
                 session.end_listing(is_fenced, cx.now + cx.view.settings.period);
+                if is_replay {
+                    session.begin_replay();
+                }
             }
         }
         self.wanted.iter().map(|it| it.namespace).collect()

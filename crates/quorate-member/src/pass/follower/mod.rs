@@ -142,7 +142,7 @@ impl Follower {
         let peer = self.peers.get(&node)?;
         let unlisted =
             peer.listing.as_ref().map_or((peer.pull_at == 0).into(), |it| it.remaining.max(1));
-        Some(unlisted.saturating_add(peer.missing.0.len() as u64))
+        Some(unlisted.saturating_add((peer.missing.0.len() + peer.unchosen.0.len()) as u64))
     }
 
     pub(super) fn receiving(&mut self, now: Micros, node: NodeId) {
@@ -357,6 +357,9 @@ impl Follower {
             {
                 peer.pipeline.send(cx.now, asked);
                 out.push(Output::Ask(node, request));
+            }
+            if !peer.unchosen.0.is_empty() {
+                self.wake = self.wake.min(peer.unchosen.1);
             }
             if peer.pipeline.has_room() {
                 self.wake = self.wake.min(self.idle_until(cx, node, &peer));

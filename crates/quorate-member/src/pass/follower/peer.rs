@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::listing::Listing;
 use super::pipeline::{Asked, Pipeline};
 use crate::acceptor::CheckedBatch;
+use crate::pass::namespace::Counted;
 use crate::pass::namespaces::Namespaces;
 use crate::pass::view::Context;
 use quorate_protocol::crypto::Digest;
@@ -41,10 +42,12 @@ pub(super) struct Peer {
     pub(super) yields_until: Micros,
     /// Its receipts for batches that the replica lacks, and when the first came.
     pub(super) missing: (Vec<Receipt>, Micros),
+    /// Those for writes that the replica can't accept, and until when they wait for the other members' receipts.
+    pub(super) unchosen: (Vec<Receipt>, Micros),
     /// The namespaces whose minimum ballots and cursors wait for those.
     paged: Vec<Namespace>,
     /// How far the receipts of its last page reach.
-    receipted: Option<Cursor>,
+    receipted: Option<(Cursor, u64)>,
     pub(super) distrusted_until: Micros,
 }
 
@@ -141,13 +144,23 @@ impl Peer {
         let named = receipts.chunk_by(|a, b| a.namespace == b.namespace);
         self.paged.extend(named.map(|it| it[0].namespace));
         self.receipted = page.receipted;
-        self.missing.0.append(receipts);
-        self.count_receipts(cx, namespaces, member);
+        let mut receipts = std::mem::take(receipts);
+        // A listing shows the writes of the receipts that come before its end. A replay has only those.
+        if !page.is_replay {
+            self.missing.0.append(&mut receipts);
+            self.count_receipts(cx, namespaces, member);
+        }
         if let Some(listing) = self.listing.as_mut().filter(|_| has_entries) {
             self.listed_at.1 += listing.read(cx, namespaces, member, &page);
         }
         if let Some(listing) = self.listing.take_if(|_| page.ends_listing) {
-            self.paged.extend(listing.end(cx, namespaces, member, is_fenced));
+            self.paged.extend(listing.end(cx, namespaces, member, (is_fenced, page.is_replay)));
+        }
+        if page.is_replay {
+            self.missing.0.append(&mut receipts);
+            self.count_receipts(cx, namespaces, member);
+            // Clients may be waiting for a merge.
+            self.unchosen.1 = self.unchosen.1.min(cx.now + cx.view.settings.patience);
         }
         self.end_page(namespaces, member);
     }
@@ -184,7 +197,7 @@ impl Peer {
         namespaces: &mut Namespaces,
         member: usize,
     ) {
-        if !self.missing.0.is_empty() {
+        if !self.missing.0.is_empty() || !self.unchosen.0.is_empty() && self.unchosen.1 <= cx.now {
             self.count_receipts(cx, namespaces, member);
             self.end_page(namespaces, member);
         }
@@ -192,19 +205,31 @@ impl Peer {
 
     /// Counts the receipts whose batches it has. It keeps those others that no listing will make up for.
     fn count_receipts(&mut self, cx: Context, namespaces: &mut Namespaces, member: usize) {
+        let (unchosen, until) = &mut self.unchosen;
+        if unchosen.is_empty() {
+            *until = cx.now + cx.view.settings.period;
+        }
+        let may_wait = cx.now < *until;
+        if !may_wait {
+            self.missing.0.append(unchosen);
+        }
         let most_hints =
             if self.missing.0.is_empty() { 0 } else { namespaces.most_hints(cx.view, member) };
-        self.missing.0.retain(|Receipt { namespace, root, accepted }| {
-            namespaces.get_mut(namespace).is_some_and(|pass| {
-                let accepted = accepted.unwrap_or(Bitmap::all(MAX_ITEMS));
-                !pass.count_receipt(cx, member, (*root, accepted), most_hints)
-                    && pass.session(member).is_following()
-            })
+        self.missing.0.retain(|receipt @ Receipt { namespace, root, accepted }| {
+            let Some(pass) = namespaces.get_mut(namespace) else { return false };
+            let accepted = accepted.unwrap_or(Bitmap::all(MAX_ITEMS));
+            match pass.count_receipt(cx, member, (*root, accepted), (most_hints, may_wait)) {
+                Counted::Wholly => {}
+                Counted::WithoutBatch => return pass.session(member).is_following(),
+                Counted::Unchosen => unchosen.push(receipt.clone()),
+            }
+            false
         });
     }
 
     fn end_page(&mut self, namespaces: &mut Namespaces, member: usize) {
-        let waiting = BTreeSet::from_iter(self.missing.0.iter().map(|receipt| receipt.namespace));
+        let waiting = self.missing.0.iter().chain(&self.unchosen.0);
+        let waiting = BTreeSet::from_iter(waiting.map(|receipt| receipt.namespace));
         for namespace in self.paged.extract_if(.., |it| !waiting.contains(it)) {
             if let Some(pass) = namespaces.get_mut(&namespace) {
                 pass.session_mut(member).end_page(self.receipted);

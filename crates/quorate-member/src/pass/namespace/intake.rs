@@ -18,6 +18,16 @@ use quorate_protocol::record::Id;
 use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::time::Micros;
 
+/// What has become of a receipt.
+pub(in crate::pass) enum Counted {
+    /// Each of its writes is held or hinted, or a listing will show it.
+    Wholly,
+    WithoutBatch,
+    /// It must be counted again. Other members' receipts will most likely have had its writes stored by then, which
+    /// saves a hint for each write and member.
+    Unchosen,
+}
+
 impl Pass {
     /// Takes in a report whose signatures hold.
     pub(in crate::pass) fn hear(
@@ -77,29 +87,34 @@ impl Pass {
         is_admitted
     }
 
-    /// Counts a peer's receipt, and accepts what it can of the writes that it missed. Returns `false` if it
-    /// lacks the batch.
+    /// Counts a peer's receipt, and accepts what it can of the writes that it missed.
     pub(in crate::pass) fn count_receipt(
         &mut self,
         cx: Context,
         member: usize,
         (root, accepted): (Digest, Bitmap),
-        most_hints: usize,
-    ) -> bool {
+        (most_hints, may_wait): (usize, bool),
+    ) -> Counted {
         let Some(News { writes, missed, .. }) = self.count(cx, member, root, accepted) else {
-            return false;
+            return Counted::WithoutBatch;
         };
-        if missed.is_empty() || !self.votes(cx.view) && !self.session(member).is_following() {
-            return true;
+        // A listing shows all that the peer accepts before it ends.
+        let is_following = self.session(member).is_following();
+        let minimum = self.books.acceptor.minimum();
+        let may_accept =
+            self.votes(cx.view) && missed.iter().any(|index| writes[index].1.ballot >= minimum);
+        if missed.is_empty() || !may_accept && !is_following {
+            return Counted::Wholly;
+        } else if !may_accept && may_wait {
+            return Counted::Unchosen;
         }
         self.books.acceptor.prefetch(missed.iter().map(|index| writes[index].0));
         let mut missed = Bitmap::from_iter(missed.iter().filter(|index| {
             let (id, rank) = writes[*index];
             self.lacks(cx, id, &Hint::of_receipt(rank)) && !self.has_passed(cx, id, rank)
         }));
-        let may_accept = !missed.is_empty()
-            && self.votes(cx.view)
-            && cx.host.is_within_quota(&self.books.namespace());
+        let may_accept =
+            may_accept && !missed.is_empty() && cx.host.is_within_quota(&self.books.namespace());
         if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned()
             && self.may_vote_for(cx, &batch)
         {
@@ -107,16 +122,18 @@ impl Pass {
                 missed.iter().filter(|it| cx.host.take_room(&batch.writes()[*it], false)).collect();
             missed = missed - self.books.acceptor.accept(cx.now, None, &batch, wanted);
         }
-        // A listing shows all that the peer accepts before it ends.
-        if self.session(member).is_following() {
-            for (id, rank) in missed.iter().map(|index| writes[index]) {
-                // A merge gets no forwarded votes, so it waits until its peers have had theirs.
-                let waits = if self.books.is_merging() { 2 } else { 1 };
-                let due = cx.now + waits * cx.view.settings.lateness;
-                self.hint(cx, member, (id, Hint::of_receipt(rank)), Some(due), most_hints);
-            }
+        // A merge gets no forwarded votes, so it waits until its peers have had theirs. But it needs a replay's writes.
+        let blocks_merge = self.session(member).is_replaying();
+        let due = match self.books.is_merging() {
+            true => (!blocks_merge).then_some(cx.now + 2 * cx.view.settings.lateness),
+            false => Some(cx.now + cx.view.settings.lateness),
+        };
+        for (id, rank) in missed.iter().filter(|_| is_following).map(|index| writes[index]) {
+            let mut hint = Hint::of_receipt(rank);
+            hint.blocks_merge = blocks_merge;
+            self.hint(cx, member, (id, hint), due, most_hints);
         }
-        true
+        Counted::Wholly
     }
 
     /// Whether a batch that a peer shows can be from before its writer's credential ended.
@@ -140,8 +157,8 @@ impl Pass {
             self.receipts.learn(cx.now, cx.view, self.books.acceptor.batch(&root)?);
         }
         let news = self.receipts.count(cx.view, &root, member, accepted);
-        self.finalize(cx, root, &news);
-        Some(news)
+        let missed = news.missed - self.finalize(cx, root, &news);
+        Some(News { missed, ..news })
     }
 
     /// Makes final the writes of a batch for which its writer has forwarded a certificate.
@@ -150,17 +167,35 @@ impl Pass {
         self.finalize(cx, root, &news);
     }
 
-    fn finalize(&mut self, cx: Context, root: Digest, News { writes, chosen, .. }: &News) {
+    /// Returns the writes that it has stored.
+    fn finalize(
+        &mut self,
+        cx: Context,
+        root: Digest,
+        News { writes, chosen, .. }: &News,
+    ) -> Bitmap {
         // A restore may have erased the accepts that stand behind a receipt.
         let restored = self.books.latest().restored;
         let chosen = chosen.iter().filter(|index| writes[*index].1.ballot >= restored).collect();
-        for index in self.books.acceptor.make_all_final(writes, chosen).iter() {
-            self.catch_up(cx, (root, index), writes[index]);
+        let unheld = self.books.acceptor.make_all_final(writes, chosen);
+        if unheld.is_empty() {
+            return unheld;
         }
+        let keys = unheld.iter().map(|index| self.books.key(writes[index].0));
+        cx.host.store().prefetch(&Vec::from_iter(keys));
+        let stored =
+            unheld.iter().filter(|at| self.catch_up(cx, (root, *at), writes[*at])).collect();
+        self.receipts.note_stored(&root, stored);
+        stored
     }
 
-    /// Stores a chosen write of a batch in memory, if it is sure to be above the key's top.
-    fn catch_up(&mut self, cx: Context, (root, index): (Digest, usize), (id, rank): (Id, Rank)) {
+    /// Stores a chosen write of a batch in memory, if it is sure to be above the key's top. Returns whether it has.
+    fn catch_up(
+        &mut self,
+        cx: Context,
+        (root, index): (Digest, usize),
+        (id, rank): (Id, Rank),
+    ) -> bool {
         let is_higher = match self.books.acceptor.latest_top(&id) {
             Some(own) => own.rank < rank,
             None => {
@@ -172,14 +207,15 @@ impl Pass {
         };
         let is_due = is_higher && rank.ballot >= self.floor() && cx.view.keeps(&id);
         let Some(batch) = self.books.acceptor.batch(&root).filter(|_| is_due).cloned() else {
-            return;
+            return false;
         };
-        if cx.host.take_room(&batch.writes()[index], self.books.is_merging())
-            && self.books.install(id, Some(Held::Batched(batch, index)), State::Final)
-        {
+        let is_stored = cx.host.take_room(&batch.writes()[index], self.books.is_merging())
+            && self.books.install(id, Some(Held::Batched(batch, index)), State::Final);
+        if is_stored {
             self.comparison.note(rank.ballot);
             self.dismiss_held(cx, id);
         }
+        is_stored
     }
 
     /// Takes in a top that a listing names, or that a lookup shows while the listing lasts. Returns whether

@@ -5,6 +5,7 @@ mod head_starts;
 mod intake;
 mod keys;
 
+pub(super) use intake::Counted;
 pub(super) use keys::Taken;
 
 use super::agenda::Agenda;

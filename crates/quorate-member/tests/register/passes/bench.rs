@@ -49,7 +49,9 @@ pub struct Puppet {
     /// Where they say that they have got to. One that begins there names nothing.
     pub cursor: Option<Cursor>,
     /// How far its pages say that their receipts reach.
-    pub receipted: Option<Cursor>,
+    pub receipted: Option<(Cursor, u64)>,
+    /// What it gives in place of a listing that asks for a replay.
+    pub replay: Option<Vec<Receipt>>,
     /// They show no lower bound.
     pub least_bound: Ballot,
     /// Whether it has stayed through a switch, and knows none of its accepts to be older.
@@ -90,7 +92,12 @@ impl Puppet {
                     .or(self.listing);
                 let mut page = Page { receipts: take(&mut self.receipts), ..Page::default() };
                 page.receipted = self.receipted;
-                if let Some((least, is_due)) = self.listing.as_mut().filter(|_| entries > 0) {
+                if list.iter().any(|it| it.receipts.is_some())
+                    && let Some(replay) = self.replay.take()
+                {
+                    (page.receipts, page.is_replay, page.ends_listing) = (replay, true, true);
+                } else if let Some((least, is_due)) = self.listing.as_mut().filter(|_| entries > 0)
+                {
                     let is_due = take(is_due) || self.repeats;
                     let tops = self.tops.iter().map(|(id, (write, _))| (*id, write.rank()));
                     for (id, Rank { ballot, fingerprint }) in
@@ -246,6 +253,7 @@ impl Bench {
             repeats: false,
             cursor: None,
             receipted: None,
+            replay: None,
             least_bound: Ballot::ZERO,
             has_new_accepts: false,
             answers_absent: false,

@@ -5,6 +5,7 @@ use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
 use quorate_protocol::formats::pass::{Body, MAX_ASKED, Page, Reply, Request, Wanted, run_digest};
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{NodeId, SlotSet, slot};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -30,6 +31,7 @@ fn pull(bench: &mut Bench, begins: bool, wants_entries: bool) -> (Reply, Page) {
         namespace: NAMESPACE,
         least: Ballot::ZERO,
         from: None,
+        receipts: None,
     }));
     let reply =
         bench.ask(Request::Pull { again: Vec::new(), list, entries: 2 * u32::from(wants_entries) });
@@ -71,7 +73,7 @@ fn a_listing_goes_on_from_a_cursor_unless_its_issuer_has_restarted() {
     let from = pull(&mut bench, true, true).1.cursor;
     for (from, first) in [(from, 2), (from.map(|it| Cursor { issuer: !it.issuer, ..it }), 0)] {
         bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
-        let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from }];
+        let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from, receipts: None }];
         let reply = bench.ask(Request::Pull { again: Vec::new(), list, entries: 1 });
         assert!(matches!(reply.body, Body::Page(page) if names(&page).eq([first])));
     }
@@ -151,10 +153,45 @@ fn a_page_names_no_place_past_its_receipts() {
     bench.send(&batch([write(key(20), 20, &[], b"v")]));
     bench.step();
     bench.member.write_commit();
-    let from = pull(&mut bench, false, false).1.receipted;
-    let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from }];
+    let from = pull(&mut bench, false, false).1.receipted.map(|it| it.0);
+    let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from, receipts: None }];
     let reply = bench.ask(Request::Pull { again: Vec::new(), list, entries: 9 });
     assert!(matches!(reply.body, Body::Page(page) if names(&page).eq([20])));
+}
+
+#[test]
+fn a_new_session_gets_its_receipts_again_unless_the_member_has_since_merged_or_forgotten_them() {
+    let changes: [fn(&mut Bench); 3] = [
+        |_| (),
+        |bench| {
+            bench.member.passes.begin_merge(Condition::Unproven, 9, false);
+            bench.member.disk.store(Held::Batched(batch([write(key(21), 5, &[], b"v")]), 0), Final);
+        },
+        |bench| {
+            bench.member.passes.follower_left(NodeId(1));
+            bench.run_for(7 * SECOND);
+        },
+    ];
+    for (is_changed, change) in [false, true, true].into_iter().zip(changes) {
+        let mut bench = feeding(quick(), true);
+        let (from, receipts) = pull(&mut bench, false, false).1.receipted.unzip();
+        bench.send(&batch([write(key(20), 20, &[], b"v")]));
+        bench.run_for(5 * MILLISECOND);
+        let (_, later) = pull(&mut bench, false, false).1.receipted.unzip();
+        change(&mut bench);
+        let mut list = |receipts| {
+            bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+            let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from, receipts }];
+            let reply = bench.ask(Request::Pull { again: Vec::new(), list, entries: 9 });
+            let Body::Page(page) = reply.body else { panic!("a pull gets a page") };
+            page
+        };
+        let page = list(receipts);
+        assert_eq!((page.is_replay, page.receipts.len()), (!is_changed, usize::from(!is_changed)));
+        assert_eq!((page.ends_listing, names(&page).any(|it| it == 20)), (true, is_changed));
+        let has_merged = names(&page).any(|it| it == 21);
+        assert_eq!(list(later).is_replay, !has_merged);
+    }
 }
 
 #[test]

@@ -10,12 +10,13 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Cursor;
 
-use super::bench::{Bench, PEERS, is_lookup, put, rank};
+use super::bench::{Bench, PEERS, Puppet, is_lookup, put, rank};
 use super::merges::{enter, merging};
 use super::quick;
 use crate::samples::*;
 
 const CURSOR: Option<Cursor> = Some(Cursor { issuer: 1, position: 9 });
+const RECEIPTED: Option<(Cursor, u64)> = Some((CURSOR.unwrap(), 4));
 
 fn lookups(bench: &mut Bench) -> usize {
     bench.peer(1).requests.iter().filter(|it| is_lookup(it)).count()
@@ -64,7 +65,7 @@ fn merge_again(bench: &mut Bench, number: u32) {
 fn a_listing_goes_on_from_the_last_receipts_of_a_voter() {
     let mut bench = merging(Lost, [Voting, Unproven, Voting]);
     bench.silence(3);
-    bench.each(PEERS, |peer| peer.receipted = CURSOR);
+    bench.each(PEERS, |peer| peer.receipted = RECEIPTED);
     bench.run();
     enter(&mut bench, 2, Phase::Serving);
     assert_eq!([1, 2].map(|peer| listed_from(&mut bench, peer)), [CURSOR, None]);
@@ -73,7 +74,7 @@ fn a_listing_goes_on_from_the_last_receipts_of_a_voter() {
 #[test]
 fn a_new_incarnation_of_either_side_lists_nothing_twice() {
     let mut bench = Bench::new();
-    bench.each(PEERS, |peer| peer.receipted = CURSOR);
+    bench.each(PEERS, |peer| peer.receipted = RECEIPTED);
     bench.run();
     bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(1), 7)]));
     bench.run();
@@ -82,12 +83,69 @@ fn a_new_incarnation_of_either_side_lists_nothing_twice() {
     assert_eq!((listed_from(&mut bench, 2), bench.member.votes()), (CURSOR, true));
 }
 
+/// The member begins a merge, whose first pages repeat these peers' receipts of a write.
+fn replaying<const N: usize>(holders: [usize; N], edit: impl Fn(&mut Puppet)) -> Bench {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(20));
+    bench.each(PEERS, |peer| (peer.receipted, peer.replay) = (RECEIPTED, Some(Vec::new())));
+    bench.run();
+    bench.each(holders, |peer| {
+        peer.hold(&put(10), Accepted);
+        peer.give_receipt(&put(10), None);
+        (peer.replay, peer.batches) = (Some(std::mem::take(&mut peer.receipts)), vec![put(10)]);
+        edit(peer);
+    });
+    merge_again(&mut bench, 9);
+    bench
+}
+
+#[test]
+fn a_merge_takes_the_writes_of_a_replay_with_no_listing_and_no_lookup() {
+    let mut bench = replaying(PEERS, |_| ());
+    assert_eq!((bench.top(), bench.member.votes()), ((rank(&put(10)), Final), true));
+    assert_eq!(lookups(&mut bench), 0);
+}
+
+/// Peer 2 hides a write that the member may have voted for, so only one receipt shows it.
+#[test]
+fn a_merge_waits_for_each_write_of_a_replay() {
+    let withholdings: [fn(&mut Puppet); 3] = [
+        |peer| peer.gives_writes = false,
+        |peer| peer.ignores = |it| matches!(it, Request::Batches(_)),
+        |peer| (peer.batches, peer.ends_listings) = (Vec::new(), false),
+    ];
+    for withhold in withholdings {
+        assert!(!replaying([1], withhold).member.votes());
+    }
+    let bench = replaying([1], |_| ());
+    assert_eq!((bench.top().0, bench.member.votes()), (rank(&put(10)), true));
+}
+
+#[test]
+fn a_merge_keeps_no_hint_of_a_live_write_that_is_soon_chosen() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.each(PEERS, |peer| peer.stance.bounds.endorsed = ballot(99));
+    bench.run();
+    bench.send(&put(30));
+    bench.each(PEERS, |peer| peer.give_receipt(&put(30), None));
+    bench.peer(3).ignores = |_| true;
+    while !bench.peer(1).receipts.is_empty() || !bench.peer(2).receipts.is_empty() {
+        bench.step();
+    }
+    bench.run_for(5 * MILLISECOND);
+    assert_eq!(bench.member.passes.backlog(), 1, "it holds only the batch's tally");
+    bench.peer(3).ignores = |_| false;
+    bench.run();
+    assert_eq!((bench.top(), lookups(&mut bench)), ((rank(&put(30)), Final), 0));
+}
+
 #[test]
 fn no_cursor_outlasts_a_merge_under_an_override() {
     for is_declared in [false, true] {
         let mut bench = merging(Lost, [Voting; 3]);
         bench.each(PEERS, |peer| peer.hold(&put(10), Final));
-        bench.each(PEERS, |peer| peer.receipted = CURSOR);
+        bench.each(PEERS, |peer| peer.receipted = RECEIPTED);
         let declared = Remedy::Declare(vec![NodeId(3)]);
         assert!(!is_declared || bench.member.passes.apply_override(&declared));
         bench.run();
@@ -101,7 +159,7 @@ fn a_receipt_whose_batch_is_gone_holds_the_cursor_back() {
     let mut bench = Bench::new();
     bench.run();
     bench.peer(1).give_receipt(&put(10), None);
-    (bench.peer(1).receipted, bench.peer(1).requests) = (CURSOR, Vec::new());
+    (bench.peer(1).receipted, bench.peer(1).requests) = (RECEIPTED, Vec::new());
     bench.run();
     assert_eq!(listed_from(&mut bench, 1), None);
 }
@@ -115,7 +173,7 @@ fn the_merge_at_a_switch_waits_for_the_writes_that_receipts_have_shown() {
     bench.run();
     bench.peer(1).hold(&put(10), Accepted);
     bench.peer(1).give_receipt(&put(10), None);
-    (bench.peer(1).batches, bench.peer(1).receipted) = (vec![put(10)], CURSOR);
+    (bench.peer(1).batches, bench.peer(1).receipted) = (vec![put(10)], RECEIPTED);
     bench.peer(1).gives_writes = false;
     bench.run();
     enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
