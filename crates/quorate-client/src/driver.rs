@@ -236,8 +236,12 @@ impl Driver {
                 }
             }
         }
-        for (token, result) in self.executor.answers() {
+        for (token, mut result) in self.executor.answers() {
             let (completion, charge) = self.in_flight.remove(token as u32 as usize);
+            if let (Completion::Queue { .. }, Ok(answer)) = (&completion, &mut result) {
+                // A queue gives none, and another thread would take longer to free it.
+                answer.certificate = None;
+            }
             self.ended.push((completion, charge, result));
         }
         if let Some(map) = new_map {

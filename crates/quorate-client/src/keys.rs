@@ -38,8 +38,13 @@ const CREDENTIAL_FILE: &str = "credential";
 /// Bytes from one call to the operating system. A thread's own generator would give forked processes the same.
 pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    UnwrapErr(SysRng).fill_bytes(&mut bytes);
+    fill_randomly(&mut bytes);
     bytes
+}
+
+/// The same, for any number.
+pub(crate) fn fill_randomly(bytes: &mut [u8]) {
+    UnwrapErr(SysRng).fill_bytes(bytes);
 }
 
 /// What hides a namespace's names and values. Servers never see it.

@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures_channel::oneshot;
+use quorate_engine::client::Saved;
 use quorate_engine::composite::Answer;
 pub(crate) use quorate_engine::composite::Name;
 use quorate_engine::envelope::Content;
@@ -104,7 +105,9 @@ impl Finish<Option<Content>> {
 
 impl Finish<Certificate> {
     pub(crate) fn put() -> Self {
-        Self::write(|it| Ok(*it.certificate.expect("a put succeeds only with a certificate")))
+        Self::write(|it| {
+            Ok(it.certificate.expect("a put succeeds only with a certificate").certificate())
+        })
     }
 }
 
@@ -114,7 +117,7 @@ impl Finish<Updated> {
         Self::write(|Answer { content, certificate, .. }| {
             Ok(Updated {
                 previous: content.map(|content| content.bytes),
-                certificate: certificate.map(|it| *it),
+                certificate: certificate.map(Saved::certificate),
             })
         })
     }
@@ -122,7 +125,10 @@ impl Finish<Updated> {
     /// For an update that writes nothing if it finds a collection.
     pub(crate) fn update() -> Self {
         Self::write(|it| {
-            Ok(Updated { previous: string(it.content)?, certificate: it.certificate.map(|it| *it) })
+            Ok(Updated {
+                previous: string(it.content)?,
+                certificate: it.certificate.map(Saved::certificate),
+            })
         })
     }
 }

@@ -16,9 +16,9 @@ use quorate_protocol::record::{Id, Key};
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
-use crate::keys::{NamespaceSecrets, random_bytes};
+use crate::keys::{NamespaceSecrets, fill_randomly, random_bytes};
 use crate::share;
-use xaes::{NONCE, TAG, Xaes};
+use xaes::{NONCE, PREFIX, TAG, Xaes};
 
 /// The domains of a write, and of a record that a release before 0.4.0 stored.
 const DOMAIN: [u8; 14] = *b"quorate/2/seal";
@@ -26,6 +26,9 @@ const RECORD_DOMAIN: [u8; 14] = *b"quorate/1/seal";
 const RETIRED_DOMAIN: &str = "quorate/1/retired-key";
 /// The domain, the cluster, the key and the origin.
 const CONTEXT: usize = DOMAIN.len() + 40 + 24 + 28;
+
+/// How many nonces share their first half. Two of those have the same second half with a chance of 2^-57.
+const USES_OF_A_PREFIX: u32 = 1 << 20;
 
 fn keyed(key: &[u8]) -> Hmac<Sha256> {
     Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
@@ -66,7 +69,7 @@ impl Namer {
 /// Encrypts writes with XAES-256-GCM.
 ///
 /// A nonce is the era of its data key and 20 random bytes. The origin could not name that key, since a restore
-/// can erase a rotation for a while.
+/// can erase a rotation for a while. The first 8 of those bytes serve many writes, which then share a derived key.
 pub(crate) struct Sealer {
     cluster: Cluster,
     /// Opens its shares of later keys.
@@ -75,6 +78,10 @@ pub(crate) struct Sealer {
     /// The one that it encrypts with.
     current: Era,
     masks: EncryptingKey,
+    /// The random part of its nonces' first half, and how many more may have that.
+    prefix: ([u8; PREFIX - size_of::<Era>()], u32),
+    /// Second halves, each for a plaintext that was made before it was drawn.
+    suffixes: Vec<[u8; NONCE - PREFIX]>,
 }
 
 impl Sealer {
@@ -82,7 +89,26 @@ impl Sealer {
         let keys = (1..).map(Era).zip(secrets.data_keys().map(Xaes::new)).collect();
         let masks = UnboundCipherKey::new(&AES_256, &*subkey(secrets, b"quorate/1/masks"));
         let masks = masks.and_then(EncryptingKey::ecb).expect("AES-256 takes 32 bytes");
-        Self { cluster, holder, keys, current: Era::FIRST, masks }
+        Self {
+            cluster,
+            holder,
+            keys,
+            current: Era::FIRST,
+            masks,
+            prefix: Default::default(),
+            suffixes: Vec::new(),
+        }
+    }
+
+    fn next_nonce(&mut self) -> [u8; NONCE] {
+        if self.prefix.1 == 0 {
+            self.prefix = (random_bytes(), USES_OF_A_PREFIX);
+        }
+        self.prefix.1 -= 1;
+        let (suffix, mut nonce) = (self.suffixes.pop().unwrap_or_else(random_bytes), [0; NONCE]);
+        borsh::to_writer(&mut nonce[..], &(self.current.0, self.prefix.0, suffix))
+            .expect("they fit");
+        nonce
     }
 
     /// The associated data, which ties a ciphertext to its place.
@@ -113,7 +139,7 @@ impl Cipher for Sealer {
         };
         self.keys.extend([previous, current].into_iter().zip(keys.iter().map(Xaes::new)));
         for (era, wrapped) in charter.retired.range(..current) {
-            let key = self.keys[&current]
+            let key = (self.keys.get_mut(&current).expect("it was just added"))
                 .open(&encode(&(RETIRED_DOMAIN, era)), wrapped)
                 .map(Zeroizing::new);
             self.keys.extend(key.and_then(|key| Some((*era, Xaes::new(key.first_chunk()?)))));
@@ -122,11 +148,17 @@ impl Cipher for Sealer {
         true
     }
 
+    /// A copy of this process would repeat the numbers of any generator in its memory. It repeats these only
+    /// with the same plaintexts.
+    fn expect(&mut self, count: usize) {
+        self.suffixes.resize(count, Default::default());
+        fill_randomly(self.suffixes.as_flattened_mut());
+    }
+
     fn seal(&mut self, key: &Key, origin: Ballot, plaintext: &[u8]) -> Bytes {
-        // A copy of this process would repeat the numbers of any generator in its memory.
-        let mut nonce: [u8; NONCE] = random_bytes();
-        nonce[..size_of::<Era>()].copy_from_slice(&self.current.0.to_le_bytes());
-        self.keys[&self.current].seal(&nonce, &self.context(key, origin), plaintext).into()
+        let (nonce, context) = (self.next_nonce(), self.context(key, origin));
+        let current = self.keys.get_mut(&self.current).expect("it has its current key");
+        current.seal(&nonce, &context, plaintext).into()
     }
 
     fn open(&mut self, key: &Key, origin: Ballot, ciphertext: &[u8]) -> Option<Vec<u8>> {
@@ -135,7 +167,7 @@ impl Cipher for Sealer {
             Form::Write => Era(u32::from_le_bytes(*ciphertext.first_chunk()?)),
         };
         let context = self.context(key, origin);
-        match self.keys.get(&era) {
+        match self.keys.get_mut(&era) {
             Some(known) => known.open(&context, ciphertext),
             // The owner can derive every key. For others this opens nothing.
             None => {
@@ -191,6 +223,18 @@ mod tests {
                 assert!(nonces.insert(sealer.seal(&KEY, ORIGIN, b"balance").slice(..NONCE)));
             }
         }
+    }
+
+    #[test]
+    fn nonces_that_are_drawn_together_differ_and_a_prefix_is_used_up() {
+        let mut sealer =
+            Sealer::new(CLUSTER, &NamespaceSecrets::generate(), SecretKey::from_seed([1; 32]));
+        let first = sealer.next_nonce();
+        sealer.prefix.1 = 2;
+        sealer.expect(3);
+        let nonces = [(); 4].map(|()| sealer.next_nonce());
+        assert_eq!(BTreeSet::from_iter(nonces.iter().map(|it| &it[PREFIX..])).len(), 4);
+        assert_eq!(nonces.map(|it| it[..PREFIX] == first[..PREFIX]), [true, true, false, false]);
     }
 
     #[test]

@@ -19,6 +19,7 @@ pub mod merkle;
 pub mod offence;
 pub mod padding;
 pub mod placement;
+pub mod prefetch;
 pub mod quota;
 pub mod record;
 pub mod register;

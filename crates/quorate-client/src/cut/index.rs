@@ -46,7 +46,7 @@ impl Summary {
 /// Comes from the signer's own secret, so that no other credential, revoked or not, can test guesses of a value.
 pub struct IndexKey {
     hasher: Hmac<Sha256>,
-    cipher: Xaes,
+    cipher_key: Zeroizing<[u8; 32]>,
 }
 
 impl IndexKey {
@@ -59,7 +59,7 @@ impl IndexKey {
         };
         Self {
             hasher: keyed(&*derive(b"quorate/1/backup-digests")),
-            cipher: Xaes::new(&derive(b"quorate/1/backup-indexes")),
+            cipher_key: derive(b"quorate/1/backup-indexes"),
         }
     }
 
@@ -85,12 +85,12 @@ impl IndexKey {
 
     /// Encrypts an index.
     pub fn seal(&self, index: &[u8]) -> Vec<u8> {
-        self.cipher.seal(&random_bytes(), &[], index)
+        Xaes::new(&self.cipher_key).seal(&random_bytes(), &[], index)
     }
 
     /// It gives nothing for another signer's.
     pub fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
-        self.cipher.open(&[], sealed)
+        Xaes::new(&self.cipher_key).open(&[], sealed)
     }
 }
 

@@ -25,6 +25,9 @@ pub trait Cipher {
     /// Encrypts under a fresh random nonce and the current data key, bound to the key and `origin`.
     fn seal(&mut self, key: &Key, origin: Ballot, plaintext: &[u8]) -> Bytes;
 
+    /// Says that the next `count` plaintexts to be sealed have been made, so that their nonces may be drawn together.
+    fn expect(&mut self, _count: usize) {}
+
     /// How much longer a ciphertext is than its plaintext.
     fn overhead(&self) -> usize {
         0
@@ -202,6 +205,7 @@ pub enum Event {
 
 /// What a client asks of its driver.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost every call an allocation")]
 pub enum Output {
     /// Keep a session open to this replica, dialling again whenever it ends. It is asked again only
     /// for a new address or key, and then ends the old session first.

@@ -1,6 +1,7 @@
 //! What every round needs: the client's identity, sessions, ballots and jobs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use rand::rngs::ChaCha12Rng;
@@ -11,7 +12,7 @@ use super::ops::ballots::Ballots;
 use super::ops::forwarding::SentBatches;
 use super::ops::lookup::{Leaver, Readers};
 use super::ops::outbox::Outbox;
-use super::ops::writes::{Doubts, KeptPromises};
+use super::ops::writes::{Doubts, KeptPromises, Outlook, RowId};
 use super::policy::dispatch::{Queue, Waiting, Work};
 use super::policy::pacing::Pacing;
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
@@ -45,7 +46,13 @@ pub(crate) struct Context<C> {
     /// The number of its latest read.
     pub(crate) round: Round,
     /// When to look at keys' writes again. Some may no longer need it.
-    pub(crate) alarms: BTreeSet<(Micros, Id)>,
+    pub(crate) alarms: BTreeSet<(Micros, RowId)>,
+    /// The same for pending functions, which are many and are never taken out early.
+    pub(crate) holds: BinaryHeap<Reverse<(Micros, RowId)>>,
+    /// The rows whose writes have heard something.
+    pub(crate) stirred: Vec<RowId>,
+    /// What the calls that have begun together are told of their group, within one poll.
+    pub(crate) outlook: Option<Outlook>,
     /// Gets that can't end until a write decides their keys.
     pub(crate) undecided: Vec<(JobId, Id)>,
     /// The jobs that wait for a round that reads the clocks.
@@ -142,7 +149,7 @@ impl<C: Cipher> Context<C> {
             self.queue(group).flow.end_write();
         }
         while let Some((group, bytes)) = self.jobs.unloaded.pop() {
-            self.queue(group).unload(bytes);
+            self.queue(group).unload(bytes as usize);
         }
     }
 

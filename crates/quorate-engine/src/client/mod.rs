@@ -36,7 +36,7 @@ use jobs::{Job, Jobs, Patience};
 use links::Links;
 use ops::ballots::Ballots;
 use ops::task::Task;
-use ops::writes::Writes;
+use ops::writes::{KeptPromises, Rows};
 use policy::contended::Contended;
 use policy::dispatch::{Waiting, Work};
 use quorate_protocol::map::{Map, MapError, NodeId, SignedMap};
@@ -72,11 +72,11 @@ pub struct Client<C> {
     /// Where each key is among the reads of the batch that is being put together.
     read_numbers: Table<Id, usize>,
     contended: Contended,
+    is_for_register: bool,
     /// The tasks that get each key alone.
     gets: Table<Id, SmallVec<[RequestId; 2]>>,
-    writes: Table<Id, Writes>,
-    /// The keys whose writes have heard something, and the tasks that have.
-    stirred: Vec<Id>,
+    rows: Rows,
+    /// The tasks that have heard something.
     stirred_tasks: BTreeSet<RequestId>,
     with_votes: BTreeSet<RequestId>,
     offers: ops::offers::Offers,
@@ -88,6 +88,7 @@ impl<C: Cipher> Client<C> {
         let Config { map, credential, key, seed, tuning } = config;
         let mut rng = ChaCha12Rng::from_seed(seed);
         let seed = rng.next_u64();
+        let is_for_register = credential.is_for_register();
         let cx = Context {
             now: Now::default(),
             key,
@@ -99,12 +100,15 @@ impl<C: Cipher> Client<C> {
             has_key: true,
             round: Default::default(),
             alarms: BTreeSet::new(),
+            holds: Default::default(),
+            stirred: Vec::new(),
+            outlook: None,
             undecided: Vec::new(),
             clock_jobs: Vec::new(),
             given_up: Vec::new(),
             watched: Vec::new(),
             sent: Default::default(),
-            kept: Default::default(),
+            kept: KeptPromises::new(seed),
             doubts: Arc::default(),
             revoked: Default::default(),
             links: Links::new(map),
@@ -119,6 +123,7 @@ impl<C: Cipher> Client<C> {
         };
         Self {
             cx,
+            is_for_register,
             tasks: SerialTable::default(),
             last_request: 0,
             next_timeout: Micros::MAX,
@@ -126,8 +131,7 @@ impl<C: Cipher> Client<C> {
             read_numbers: table(seed),
             contended: Contended::new(seed),
             gets: table(seed),
-            writes: table(seed),
-            stirred: Vec::new(),
+            rows: Rows::new(seed),
             stirred_tasks: BTreeSet::new(),
             with_votes: BTreeSet::new(),
             offers: Default::default(),
@@ -173,24 +177,13 @@ impl<C: Cipher> Client<C> {
         let is_admitted = matches!(operation, Operation::Admitted(_));
         let (operation, growth) = operation.bare();
         // A full disk must not keep a thief in by refusing a register.
-        let is_exempt = self.cx.credential.is_for_register();
-        let growth = if is_exempt { Growth::Create } else { growth };
+        let growth = if self.is_for_register { Growth::Create } else { growth };
         if matches!(operation, Operation::Get | Operation::Peek | Operation::Write(_)) {
             self.cx.pacing.begin(now.steady, self.cx.jobs.operations());
         }
-        let is_peek = matches!(operation, Operation::Peek);
-        let (token, may_apply, load) = (Some(token), false, None);
-        let job = self.cx.jobs.open(Job::Operation {
-            token,
-            id,
-            deadline,
-            patience,
-            may_apply,
-            is_peek,
-            has_looked: false,
-            load,
-        });
-        let waiting = |work| Waiting { job, id, since: now.steady, deadline, work };
+        let mut job = Job::new(token, id, deadline, patience);
+        job.is_peek = matches!(operation, Operation::Peek);
+        let job = self.cx.jobs.open(job);
         let of_ballot = |ballot| Success { ballot: Some(ballot), ..Success::default() };
         match operation {
             _ if !is_admitted && self.is_crowded(&id) => self.cx.jobs.fail(job, Cause::Overloaded),
@@ -202,7 +195,7 @@ impl<C: Cipher> Client<C> {
                 self.cx.jobs.succeed(job, of_ballot(watermark));
             }
             Operation::Wake => {
-                self.stirred.push(id);
+                self.wake(id);
                 self.cx.jobs.succeed(job, Success::default());
             }
             Operation::CheckRoom => match self.cx.check_room(self.cx.group_of(&id)) {
@@ -210,13 +203,15 @@ impl<C: Cipher> Client<C> {
                 Err(cause) => self.cx.jobs.fail(job, cause),
             },
             Operation::Get | Operation::Peek if is_admitted => self.cx.repeat_get(job, id),
-            Operation::Get | Operation::Peek => self.enqueue(waiting(Work::Get)),
+            Operation::Get | Operation::Peek => {
+                self.enqueue(Waiting { job, id, since: now.steady, deadline, work: Work::Get })
+            }
             Operation::Write(_) if !self.cx.may_write() => self.cx.jobs.fail(job, Cause::ReadOnly),
             Operation::Write(write) if is_admitted => {
                 self.admit_write(job, id, Some(write), growth)
             }
             Operation::Write(write) => {
-                self.enqueue_write(waiting(Work::Update(write.bytes)), write, growth)
+                self.enqueue_write((job, id), (now.steady, deadline), write, growth)
             }
             _ => unreachable!("it is bare"),
         }
@@ -224,7 +219,7 @@ impl<C: Cipher> Client<C> {
 
     /// Has the next poll call again the function for which the key's writes [wait](Decision::Pending).
     pub fn wake(&mut self, id: Id) {
-        self.stirred.push(id);
+        self.rows.of(&id).into_iter().for_each(|writes| writes.stir(&mut self.cx));
     }
 
     /// Does the work that is batched or due, and appends what the driver must do to `outputs`.
@@ -235,7 +230,7 @@ impl<C: Cipher> Client<C> {
 
     /// The same, for a client that is given [hosted](Write::hosted) writes.
     pub fn poll_with(&mut self, now: Now, outputs: &mut Vec<Output>, host: &mut dyn Host) {
-        self.cx.now = now;
+        (self.cx.now, self.cx.outlook) = (now, None);
         self.cx.links.catch_up(now.steady);
         self.run_timers();
         self.check_votes();
@@ -281,6 +276,7 @@ impl<C: Cipher> Client<C> {
         let outbox = self.next_departure;
         let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
         let timers = self.cx.alarms.first().map_or(timers, |(due, _)| timers.min(*due));
+        let timers = self.cx.holds.peek().map_or(timers, |first| timers.min(first.0.0));
         let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
         Some(if is_busy { outbox.min(timers) } else { outbox }).filter(|&wake| wake < Micros::MAX)
     }

@@ -5,12 +5,12 @@ use std::sync::Weak;
 use bytes::Bytes;
 
 use super::Token;
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::write::Flags;
 use quorate_protocol::formats::write::LONGEST_TRAIL;
 use quorate_protocol::record::Fingerprint;
+pub use quorate_protocol::register::Saved;
 use quorate_protocol::register::{Goal, Parent, Purpose};
 use quorate_protocol::rules::clock::Times;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
@@ -48,7 +48,7 @@ impl Operation {
         let (bytes, flags) = (plaintext.len(), Flags { is_blind: true, is_intent: false });
         let replacement = Replacement { flags, ..Replacement::new(plaintext) };
         let write = Write::new(move |_| Decision::Write(replacement.clone()));
-        Write { goal: Goal::Overwrite, bytes, takes_rubbish: true, ..write }.into()
+        Write { goal: Goal::Overwrite, bytes, takes_rubbish: true, is_prompt: true, ..write }.into()
     }
 
     /// An update whose function maps the plaintext, if any, to a new one, or to `None` to write nothing.
@@ -56,7 +56,9 @@ impl Operation {
         mut function: impl FnMut(Option<&[u8]>) -> Option<Vec<u8>> + Send + 'static,
     ) -> Self {
         let write = |plaintext| Decision::Write(Replacement::new(plaintext));
-        Write::new(move |turn| function(turn.found.bytes()).map_or(Decision::Keep, write)).into()
+        let update =
+            Write::new(move |turn| function(turn.found.bytes()).map_or(Decision::Keep, write));
+        Write { is_prompt: true, ..update }.into()
     }
 
     /// An identity write, after which no earlier write of the key can take effect.
@@ -106,6 +108,9 @@ pub struct Write {
     /// Whether the client keeps its promise for a few seconds, so that the key's next write takes one
     /// round. Writes that are already waiting use the promise anyway.
     pub keeps_promise: bool,
+    /// Whether its function answers at once. If it needs no prepare, it then runs only as its batch is signed, and
+    /// so shares that write with all that have come meanwhile.
+    pub is_prompt: bool,
     /// How long its function may be [pending](Decision::Pending), counting from the first of its write that was.
     pub longest_hold: Micros,
     /// How long rivals should wait for its turn, if 250 ms may be too short. They wait 2 s at most.
@@ -134,6 +139,7 @@ impl Write {
             takes_rubbish: false,
             above: Ballot::ZERO,
             keeps_promise: false,
+            is_prompt: false,
             longest_hold: 100 * MILLISECOND,
             turn: None,
             waiter: None,
@@ -271,7 +277,7 @@ impl Source {
 /// How an operation succeeded.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Success {
-    /// The plaintext that a get read, or that a write's function was last shown.
+    /// The plaintext that a get read, or that a write's function was last shown, unless that is hosted.
     pub found: Option<Vec<u8>>,
     /// Present for a get or a peek.
     pub source: Option<Source>,
@@ -283,7 +289,7 @@ pub struct Success {
     pub ballot: Option<Ballot>,
     /// Present if its function wrote or repeated, or it was absorbed. Operations that were merged share the
     /// certificate of their combined result.
-    pub certificate: Option<Box<Certificate>>,
+    pub certificate: Option<Saved>,
 }
 
 impl Success {

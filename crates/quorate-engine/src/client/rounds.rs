@@ -1,5 +1,6 @@
 //! Starts rounds, moves them on, and acts on what they report.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::context::Context;
@@ -9,7 +10,9 @@ use super::ops::get::Get;
 use super::ops::lookup::{Leaver, Readers};
 use super::ops::round::Round;
 use super::ops::task::{Phase, Task};
+use super::ops::writes::{RowId, STRIDE};
 use super::{Cause, Cipher, Client, Host, Progress, TIMER_GRAIN};
+use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
@@ -87,12 +90,23 @@ impl<C: Cipher> Client<C> {
         });
     }
 
-    pub(super) fn start_batch(&mut self, group: GroupId, writes: Vec<(JobId, Arc<HashedWrite>)>) {
-        for (index, (_, write)) in writes.iter().enumerate() {
-            let owner = self.writes.get_mut(&write.key().id).expect("a call takes its write back");
+    pub(super) fn start_batch(
+        &mut self,
+        group: GroupId,
+        writes: (Vec<JobId>, Vec<Arc<HashedWrite>>),
+    ) {
+        let mut contested = Bitmap::EMPTY;
+        for (index, call) in writes.0.iter().enumerate() {
+            let owner = self.cx.jobs.row_of(*call).and_then(|row| self.rows.get_mut(row));
+            let owner = owner.expect("a call takes its write back");
             owner.join_batch(&mut self.cx, self.last_request + 1, index);
+            if owner.round().is_some() {
+                contested.insert(index);
+            }
         }
-        self.start(group, |cx, round| Phase::Batch(Batch::new(cx, round, writes).into()));
+        self.start(group, |cx, round| {
+            Phase::Batch(Batch::new(cx, round, writes, contested).into())
+        });
     }
 
     pub(super) fn advance(&mut self, request: RequestId, late: bool) {
@@ -113,12 +127,19 @@ impl<C: Cipher> Client<C> {
 
     /// It must follow a lookup's step at once. A call would otherwise hear of a recall before the promise.
     fn deliver_news(&mut self) {
-        while let Some((id, job, news)) = self.cx.jobs.news.pop_front() {
-            if let Some(writes) = self.writes.get_mut(&id) {
-                writes.hear_news(&mut self.cx, job, news);
-                self.stirred.push(id);
+        while !self.cx.jobs.news.is_empty() {
+            self.rows.prefetch(self.cx.jobs.news.iter().take(STRIDE).map(|(row, ..)| *row));
+            for _ in 0..STRIDE {
+                let Some((row, job, news)) = self.cx.jobs.news.pop_front() else { return };
+                if let Some(writes) = self.rows.get_mut(row) {
+                    writes.hear_news(&mut self.cx, job, news);
+                }
             }
         }
+    }
+
+    fn stir(&mut self, row: RowId) {
+        self.rows.get_mut(row).into_iter().for_each(|writes| writes.stir(&mut self.cx));
     }
 
     /// Moves the rounds that have heard something or waited long enough, and all of them if a link has changed.
@@ -127,14 +148,18 @@ impl<C: Cipher> Client<C> {
         while let Some(request) = self.stirred_tasks.pop_first() {
             self.advance(request, false);
         }
-        while let Some(&(_, id)) = self.cx.alarms.first().filter(|(due, _)| *due <= now) {
+        while let Some(&(_, row)) = self.cx.alarms.first().filter(|(due, _)| *due <= now) {
             self.cx.alarms.pop_first();
-            self.stirred.push(id);
+            self.stir(row);
+        }
+        while let Some(&Reverse((_, row))) = self.cx.holds.peek().filter(|it| it.0.0 <= now) {
+            self.cx.holds.pop();
+            self.stir(row);
         }
         let changed = std::mem::take(&mut self.cx.links.changed);
         if changed {
-            let alone = self.writes.iter().filter(|(_, writes)| writes.round().is_some());
-            self.stirred.extend(alone.map(|(id, _)| *id));
+            let alone = self.rows.iter_mut().filter(|writes| writes.round().is_some());
+            alone.for_each(|writes| writes.stir(&mut self.cx));
         } else if now < self.next_timeout {
             return;
         }
@@ -197,20 +222,11 @@ impl<C: Cipher> Client<C> {
                 }
             }
             self.deliver_news();
-            let mut stirred = std::mem::take(&mut self.stirred);
+            let stirred = std::mem::take(&mut self.cx.stirred);
             if stirred.is_empty() {
                 return;
             }
-            stirred.dedup();
-            for id in stirred {
-                if self
-                    .writes
-                    .get_mut(&id)
-                    .is_some_and(|writes| !writes.advance(&mut self.cx, host))
-                {
-                    self.end_writes(id);
-                }
-            }
+            stirred.chunks(STRIDE).for_each(|rows| self.advance_rows(rows, host));
         }
     }
 
@@ -219,7 +235,7 @@ impl<C: Cipher> Client<C> {
         let mut causes = std::collections::BTreeMap::new();
         for (job, id) in self.cx.jobs.overdue(now) {
             let group = self.cx.group_of(&id);
-            let of_calls = self.writes.values().filter_map(|writes| writes.round());
+            let of_calls = self.rows.iter().filter_map(|writes| writes.round());
             let rounds = self.tasks.values().map(|task| &task.round).chain(of_calls);
             let cause =
                 causes.entry(group).or_insert_with(|| Round::why_late(&mut self.cx, group, rounds));
@@ -228,22 +244,19 @@ impl<C: Cipher> Client<C> {
             let needs_writer = matches!(cause, Cause::Deadline { .. })
                 && !self.cx.may_write()
                 && self.gets.get(&id).into_iter().flatten().any(is_undecided);
-            self.writes.get(&id).into_iter().for_each(|writes| writes.note_doubt(&self.cx));
+            if let Some(writes) = self.rows.of(&id) {
+                writes.note_doubt(&self.cx);
+                writes.stir(&mut self.cx);
+            }
             self.cx.jobs.fail(job, if needs_writer { Cause::Unfinished } else { cause.clone() });
-            self.stirred.push(id);
         }
-        self.stirred.sort_unstable();
         self.cx.jobs.next_deadline = self.cx.jobs.next_deadline.max(now + TIMER_GRAIN);
     }
 
     /// Has every call drop its promises, and take a new ballot.
     pub(super) fn prepare_again(&mut self) {
-        self.cx.kept = Default::default();
-        for (id, writes) in &mut self.writes {
-            writes.restart(&mut self.cx);
-            self.stirred.push(*id);
-        }
-        self.stirred.sort_unstable();
+        self.cx.kept.clear();
+        self.rows.iter_mut().for_each(|writes| writes.restart(&mut self.cx));
     }
 
     /// Asks every question again, so that no earlier answer counts.

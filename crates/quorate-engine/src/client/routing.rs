@@ -10,11 +10,8 @@ use quorate_protocol::formats::messages::Tell;
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::Id;
-use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{Refusal, Reply, Request};
-
-/// How often a call goes over what a member says beyond its share.
-const CHATTER_PAUSE: Micros = 2 * MILLISECOND;
 
 impl<C: Cipher> Client<C> {
     /// Takes in an event.
@@ -33,7 +30,7 @@ impl<C: Cipher> Client<C> {
                 links.outputs.push(Output::Send(node, hello));
                 self.cx.offer_eras(node);
                 // Its disk may have been restored, and a kept promise would build on an erased write.
-                self.cx.kept = Default::default();
+                self.cx.kept.clear();
             }
             Event::Disconnected(node, why) => {
                 links.reset(node, None, Some(Obstacle::Unreachable(why)))
@@ -152,7 +149,7 @@ impl<C: Cipher> Client<C> {
         tell: Tell,
         (clock, bytes): (Micros, usize),
     ) {
-        let Self { cx, tasks, gets, writes, .. } = self;
+        let Self { cx, tasks, gets, rows, .. } = self;
         let Some((bounds, tell)) = cx.screen(place, &id, tell) else { return };
         for request in gets.get(&id).into_iter().flatten() {
             let task = tasks.get_mut(request).expect("a listed get is running");
@@ -171,19 +168,10 @@ impl<C: Cipher> Client<C> {
             }
             _ => None,
         };
-        let Some(writes) = writes.get_mut(&id) else { return };
+        let Some(writes) = rows.of(&id) else { return };
         let is_news = writes.is_news(place, &tell);
         if writes.hear(cx, (place, clock, bytes), (bounds, tell), take_promise) {
-            self.stir_writes(id, place, is_news);
-        }
-    }
-
-    /// Has a key's writes act on what a member has said: at once, or soon if that member repeats itself or says too much.
-    fn stir_writes(&mut self, id: Id, place: usize, is_news: bool) {
-        if is_news && self.writes.get_mut(&id).is_some_and(|writes| writes.admit_tell(place)) {
-            self.stirred.push(id);
-        } else {
-            self.cx.alarms.insert(((self.cx.now.steady + 1).next_multiple_of(CHATTER_PAUSE), id));
+            writes.stir_by(cx, place, is_news);
         }
     }
 
@@ -194,9 +182,9 @@ impl<C: Cipher> Client<C> {
             task.round.replied(place);
             task.refused(&mut self.cx, place, why);
         }
-        if let Some(writes) = self.writes.get_mut(&id) {
+        if let Some(writes) = self.rows.of(&id) {
             writes.declined(&mut self.cx, place, ballot, why);
-            self.stir_writes(id, place, true);
+            writes.stir_by(&mut self.cx, place, true);
         }
     }
 }

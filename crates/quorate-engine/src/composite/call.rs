@@ -11,8 +11,8 @@ use crate::client::{Operation, Success, Times};
 use crate::envelope::{Content, Space};
 use crate::error::Reason;
 use crate::transactions::version::{Change, Version};
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::record;
+use quorate_protocol::register::Saved;
 
 /// A key's name. Most need no allocation.
 pub type Name = SmallVec<[u8; 32]>;
@@ -159,7 +159,7 @@ pub struct Answer {
     /// The result of [`Operation::Clock`].
     pub times: Option<Times>,
     /// Present if its function wrote. Updates that were merged share that of their combined result.
-    pub certificate: Option<Box<Certificate>>,
+    pub certificate: Option<Saved>,
     /// The length of the longest plaintext that it read. Whoever paces reads by their size needs this.
     pub bytes_read: usize,
 }

@@ -27,9 +27,9 @@ use super::write::Writer;
 use crate::client::{Cause, Decision, Host, Operation, Output, Success, Token, Turn};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::map::{GroupId, Layout};
 use quorate_protocol::record::Id;
+use quorate_protocol::register::Saved;
 use quorate_protocol::table::SerialTable;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::Request;
@@ -399,7 +399,7 @@ impl Executor {
 
     /// Takes the results of its calls and tasks out of the client's outputs. `saved` is shown their
     /// certificates. Call it after each poll.
-    pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Certificate)) {
+    pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Saved)) {
         outputs.retain_mut(|output| {
             match output {
                 Output::NewMap(map) => {
@@ -419,7 +419,7 @@ impl Executor {
             if slot.is_none() && waiter.is_none() {
                 return true;
             }
-            result.iter().flat_map(|success| success.certificate.as_deref()).for_each(&mut saved);
+            result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
             let result = std::mem::replace(result, Ok(Success::default()));
             match waiter {
                 Some(waiter) => self.end(*token, waiter, result),

@@ -9,10 +9,10 @@ use super::calls::{Decider, Slot};
 use super::executor::{Handle, Started};
 use crate::client::{self, Decision, Found, Operation, Write};
 use crate::error::Error;
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::record::Id;
 use quorate_protocol::register::Parent;
+use quorate_protocol::register::Saved;
 
 /// What a write would follow.
 pub(super) struct Offer {
@@ -27,7 +27,7 @@ pub(super) enum Event {
     /// It waits for an answer to this. No earlier answer has taken effect.
     Offered(Offer),
     /// The answer to the last offer is saved.
-    Saved(Box<Certificate>),
+    Saved(Saved),
     /// It has ended without that, since the answer was too late.
     Lapsed,
 }

@@ -19,11 +19,10 @@ use crate::transactions::plaintext::Plaintext;
 use crate::transactions::seen;
 use crate::transactions::version::{Body, Change, Premise, Stamp, Version};
 use crate::transactions::writes::{self, UpdateStep};
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::record::{self, Id, MAX_NAME, MAX_VALUE};
-use quorate_protocol::register::{Goal, Parent, Purpose};
+use quorate_protocol::register::{Goal, Parent, Purpose, Saved};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 /// How long an update keeps its turn while it waits for a decision. It then prepares again.
@@ -104,7 +103,8 @@ impl Writer {
         let plain = Write::hosted();
         let longest_hold = if is_slow { plain.longest_hold } else { LONGEST_HOLD };
         let (goal, takes_rubbish) = (mode.goal(), mode.ignores_content());
-        let mut operation = Write { goal, bytes, takes_rubbish, longest_hold, ..plain }.into();
+        let mut operation =
+            Write { goal, bytes, takes_rubbish, longest_hold, is_prompt: !is_slow, ..plain }.into();
         if mode == Mode::Settle {
             operation = Operation::Overdraw(Growth::Create, Box::new(operation));
         }
@@ -139,11 +139,7 @@ impl Writer {
         }
     }
 
-    async fn renew(
-        self: &Rc<Self>,
-        handle: &Handle,
-        times: Times,
-    ) -> Result<Option<Box<Certificate>>, Error> {
+    async fn renew(self: &Rc<Self>, handle: &Handle, times: Times) -> Result<Option<Saved>, Error> {
         let (name, own) = (self.lock().update.name.to_vec(), self.clone());
         let (clock, began) = (handle.clone(), handle.now().steady);
         let function = move |found: &Version, public| {
@@ -151,7 +147,7 @@ impl Writer {
             let times = Times { later: times.later + (clock.now().steady - began), ..times };
             own.lock().renewal(found, public, times)
         };
-        Ok(renew(handle, name, function).await?.map(Box::new))
+        Ok(renew(handle, name, function).await?.map(Saved::from))
     }
 
     /// Learns what follows the intent that it has met, and has its function called again.
@@ -337,10 +333,7 @@ impl State {
         verdict.ok().flatten()
     }
 
-    fn conclude(
-        &mut self,
-        ended: Result<Option<Box<Certificate>>, Error>,
-    ) -> Option<Result<Answer, Error>> {
+    fn conclude(&mut self, ended: Result<Option<Saved>, Error>) -> Option<Result<Answer, Error>> {
         let bare = Answer { bytes_read: self.bytes_read, ..Answer::default() };
         Some(match (ended, &mut self.progress) {
             (Err(error), Progress::Blocked)

@@ -5,7 +5,8 @@ use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{MANY_READS, Reply, Request};
 
-use crate::wired::Wired;
+use crate::group::id;
+use crate::wired::{STEP, Wired};
 
 const SIZE: usize = 100;
 const KEYS: usize = MANY_READS;
@@ -65,4 +66,15 @@ fn a_get_that_has_timed_out_takes_no_further_looks() {
     wired.last_lost = None;
     wired.run(SECOND);
     assert_eq!(wired.last_lost, None);
+}
+
+#[test]
+fn a_get_is_not_given_the_answer_of_one_that_has_timed_out() {
+    let mut wired = Wired::new_at(5 * STEP);
+    wired.perform(1, Operation::put(vec![1]));
+    wired.perform(2, Operation::put(vec![2]));
+    let now = wired.group.clock();
+    wired.client.submit(now, 1, id(1), Operation::Get, now.steady + STEP);
+    wired.finish(1).unwrap_err();
+    assert_eq!(wired.perform(2, Operation::Get), Some(vec![2]));
 }

@@ -17,7 +17,6 @@ use quorate_protocol::formats::write::{DiscardTime, Flags, HashedWrite, Header, 
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Fingerprint, Proof, Record, Version};
 use quorate_protocol::register::VoteCount;
-use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::storage::writes::Dead;
 use quorate_protocol::time::SECOND;
 
@@ -256,11 +255,12 @@ fn a_certificate_reaches_an_ancestor_only_through_trails() {
 #[test]
 fn each_write_of_a_batch_is_chosen_by_its_own_voters() {
     let batch = three();
-    let mut count = VoteCount::new(Faults(1), 1, &batch);
+    let mut count = VoteCount::new(map(1), crate::samples::tree_of(&batch));
     let add = |count: &mut VoteCount, member, indexes: &[usize]| {
         let (accepted, vote) = vote(member, &batch, indexes.iter().copied().collect());
         count.add(member, accepted, vote);
-        let chosen = count.take_chosen(&batch).into_iter().map(|(index, votes)| {
+        let chosen = count.take_chosen().into_iter().map(|choice| {
+            let (index, votes) = (choice.index(), choice.votes());
             assert_eq!(certificate(&batch, index, votes).verify(&map(1)), Ok(()));
             index
         });

@@ -11,7 +11,7 @@ use quorate_protocol::record::{Key, Proof};
 use quorate_protocol::register::*;
 use quorate_protocol::rules::quorum::Faults;
 
-use crate::samples::{Pad, ballot, batch, key, write};
+use crate::samples::{self, Pad, ballot, batch, key, write};
 
 /// It believes every writer's signature or none, and no votes.
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Context for Doubter {
 struct Rig {
     cx: Doubter,
     call: Proposer,
-    steps: Vec<WriteStep>,
+    steps: Steps,
 }
 
 fn stored(counter: u64, is_intent: bool) -> HashedWrite {
@@ -76,10 +76,10 @@ fn shown(top: &HashedWrite, state: State, has_value: bool) -> Box<Shown> {
 
 impl Rig {
     fn new(goal: Goal) -> Self {
-        let (mut cx, mut steps) = (Doubter::default(), Vec::new());
+        let (mut cx, mut steps) = (Doubter::default(), Steps::new());
         let mut call = Proposer::new(&mut cx, key(0), goal, None, &mut steps);
         call.prepared(&cx, ballot(50));
-        Self { cx, call, steps: Vec::new() }
+        Self { cx, call, steps: Steps::new() }
     }
 
     fn tell(&mut self, member: usize, tell: Tell) {
@@ -126,13 +126,13 @@ fn a_promise_is_handed_back_until_the_write_is_signed() {
     assert!(rig.offer().unwrap().is_settled);
     rig.verdict(0, Verdict::Recalled(Recall(7)), None);
     let hand_back = WriteStep::Send(To::Member(0), Ask::HandBack(Recall(7)));
-    assert_eq!(std::mem::take(&mut rig.steps), [WriteStep::Withdraw, hand_back]);
+    assert_eq!(std::mem::take(&mut rig.steps)[..], [WriteStep::Withdraw, hand_back]);
     rig.promise([&old; 3], true);
     rig.offer().unwrap();
     rig.write();
     rig.verdict(0, Verdict::Recalled(Recall(8)), None);
     rig.call.leave(&mut rig.steps);
-    assert_eq!(rig.steps, [WriteStep::Done(Outcome::Unknown, None)]);
+    assert_eq!(rig.steps[..], [WriteStep::Done(Outcome::Unknown, None)]);
 }
 
 #[test]
@@ -162,7 +162,13 @@ fn a_call_whose_write_has_a_child_repeats_that_for_its_certificate() {
     rig.promise([&child; 3], true);
     let Some(WriteStep::Propose(identity)) = rig.steps.pop() else { panic!() };
     assert_eq!(identity.ciphertext(), child.ciphertext());
-    rig.call.chosen(identity.rank().fingerprint, 1, Vec::new(), &mut rig.steps);
+    let batch = samples::batch([HashedWrite::clone(&identity)]);
+    let mut count = VoteCount::new(samples::map(1), samples::tree_of(&batch));
+    for member in 0..3 {
+        let (accepted, vote) = samples::vote(member, &batch, [0].into_iter().collect());
+        count.add(member, accepted, vote);
+    }
+    rig.call.chosen(identity.rank().fingerprint, count.take_chosen().remove(0), &mut rig.steps);
     let Some(WriteStep::Done(Outcome::Saved { attempt: 0, certificate }, _)) = rig.steps.pop()
     else {
         panic!()

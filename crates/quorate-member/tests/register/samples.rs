@@ -13,6 +13,7 @@ use quorate_protocol::formats::votes::{AcceptedTree, Bitmap};
 use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, Mask, Write};
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet};
+use quorate_protocol::merkle::Tree;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::time::{Micros, SECOND};
 
@@ -145,4 +146,8 @@ pub fn vote_by(
 pub fn vote(member: usize, batch: &HashedBatch, accepted: Bitmap) -> (Bitmap, Vote) {
     let subject = AcceptedTree::new(batch.tree(), accepted).unwrap().subject();
     (accepted, vote_knowing(&server(member), member, &[1; 4], subject))
+}
+
+pub fn tree_of(batch: &HashedBatch) -> std::sync::Arc<Tree> {
+    Tree::over(batch.writes().iter().map(HashedWrite::leaf)).into()
 }

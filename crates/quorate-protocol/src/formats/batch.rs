@@ -74,6 +74,16 @@ impl BorshDeserialize for Batch {
     }
 }
 
+impl Batch {
+    /// Signs from 1 to [`MAX_ITEMS`] writes of different keys in one namespace. Also returns their tree.
+    pub fn sign(cluster: &Cluster, key: &SecretKey, writes: &[Arc<HashedWrite>]) -> (Self, Tree) {
+        let tree = Tree::over(writes.iter().map(|write| write.leaf()));
+        let signature = key.sign(cluster, &BatchRoot(tree.root()));
+        let writes = writes.iter().map(|write| (write.key().id, write.write())).collect();
+        (Self { writes, signature, essential: Bitmap::EMPTY }, tree)
+    }
+}
+
 /// A well-formed batch with its hashes worked out.
 #[derive(Debug)]
 pub struct HashedBatch {

@@ -3,7 +3,9 @@
 //! It signs the root of a Merkle tree over just those writes. If it accepted them all, that is the
 //! batch's own tree. So no path leads from a refused write to a vote.
 
+use std::borrow::Borrow;
 use std::ops::{BitAnd, BitOr, Sub};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -149,25 +151,26 @@ pub fn acceptance(root: &Digest) -> Digest {
 
 /// The tree over the writes of a batch that one vote accepts.
 #[derive(Debug)]
-pub struct AcceptedTree<'a> {
-    batch: &'a Tree,
+pub struct AcceptedTree<B> {
+    batch: B,
     accepted: Bitmap,
     /// Present unless the vote accepts the whole batch.
     subset: Option<Tree>,
 }
 
-impl<'a> AcceptedTree<'a> {
+impl<B: Borrow<Tree>> AcceptedTree<B> {
     /// Takes the batch's tree. Returns `None` if `accepted` is empty, or names a write that the batch lacks.
-    pub fn new(batch: &'a Tree, accepted: Bitmap) -> Option<Self> {
-        let all = Bitmap::all(batch.width());
+    pub fn new(batch: B, accepted: Bitmap) -> Option<Self> {
+        let all = Bitmap::all(batch.borrow().width());
         (!accepted.is_empty() && (accepted - all).is_empty()).then(|| {
-            let subset = || Tree::new(accepted.iter().map(|index| batch.leaf(index)).collect());
-            Self { batch, accepted, subset: (accepted != all).then(subset) }
+            let subset =
+                || Tree::new(accepted.iter().map(|index| batch.borrow().leaf(index)).collect());
+            Self { subset: (accepted != all).then(subset), batch, accepted }
         })
     }
 
     fn tree(&self) -> &Tree {
-        self.subset.as_ref().unwrap_or(self.batch)
+        self.subset.as_ref().unwrap_or(self.batch.borrow())
     }
 
     /// What the vote is cast for: the [`acceptance`] of this tree's root.
@@ -201,18 +204,37 @@ impl BatchVotes {
     /// For each write of the batch with this tree that `wanted` has, the votes that accept it. Nothing
     /// is verified. Writes with the same voters share their votes.
     pub fn by_write(&self, batch: &Tree, wanted: Bitmap) -> Vec<(usize, Vec<VoteSet>)> {
+        let sets = self.sets(batch, wanted);
+        wanted.iter().map(|index| (index, sets.of(index))).collect()
+    }
+
+    /// The same, before any write's paths are worked out.
+    pub fn sets<B: Borrow<Tree> + Clone>(&self, batch: B, wanted: Bitmap) -> VoteSets<B> {
         let mut bitmaps: Vec<Bitmap> = self.votes.iter().map(|(accepted, _)| *accepted).collect();
         bitmaps.sort_unstable();
         bitmaps.dedup();
-        let mut found: Vec<_> = wanted.iter().map(|index| (index, Vec::new())).collect();
-        for accepted in bitmaps.into_iter().filter(|accepted| !(*accepted & wanted).is_empty()) {
-            let Some(tree) = AcceptedTree::new(batch, accepted) else { continue };
+        bitmaps.retain(|accepted| !(*accepted & wanted).is_empty());
+        let set = |accepted| {
             let alike = self.votes.iter().filter(|(other, _)| *other == accepted);
-            let votes: std::sync::Arc<[Vote]> = alike.map(|(_, vote)| vote.clone()).collect();
-            for (index, sets) in &mut found {
-                sets.extend(tree.path(*index).map(|path| VoteSet { path, votes: votes.clone() }));
-            }
-        }
-        found
+            Some((
+                AcceptedTree::new(batch.clone(), accepted)?,
+                alike.map(|(_, vote)| vote.clone()).collect(),
+            ))
+        };
+        VoteSets(bitmaps.into_iter().filter_map(set).collect())
+    }
+}
+
+/// A batch's votes, sorted by the writes that they accept.
+#[derive(Debug)]
+pub struct VoteSets<B>(Vec<(AcceptedTree<B>, Arc<[Vote]>)>);
+
+impl<B: Borrow<Tree>> VoteSets<B> {
+    /// The votes that accept the write at `index`.
+    pub fn of(&self, index: usize) -> Vec<VoteSet> {
+        let set = |(tree, votes): &(AcceptedTree<B>, Arc<[Vote]>)| {
+            Some(VoteSet { path: tree.path(index)?, votes: votes.clone() })
+        };
+        self.0.iter().filter_map(set).collect()
     }
 }

@@ -12,6 +12,7 @@
 //! | [`Get`] | Reads until a candidate is current and decided |
 //! | [`Proposer`] | Prepares, offers a parent, writes, and recovers its outcome if it is preempted |
 //! | [`VoteCount`] | Counts a batch's votes for each of its writes |
+//! | [`Saved`] | A chosen write's certificate, which is built on demand |
 //! | `known` | The headers, values and certificates that a call has been shown |
 //! | `promises` | What members have said of one ballot |
 
@@ -19,10 +20,14 @@ mod get;
 mod known;
 mod promises;
 mod proposer;
+mod saved;
 mod votes;
 
 pub use get::{Get, GetStep, Read};
-pub use proposer::{Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, WriteStep};
+pub use proposer::{
+    Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, Steps, WriteStep,
+};
+pub use saved::{Choice, Saved};
 pub use votes::VoteCount;
 
 use crate::crypto::PublicKey;

@@ -105,6 +105,9 @@ impl Promises {
 
     /// Some honest member has been asked for this ballot or a higher one of its era.
     pub(super) fn believed_tail(&self) -> Ballot {
+        if self.members.is_empty() {
+            return Ballot::ZERO;
+        }
         let tails = self.members.iter().map(|(member, standing)| (*member, standing.tail));
         let Some(reached) = self.faults.reached_by_honest(tails.clone()) else {
             return Ballot::ZERO;

@@ -1,18 +1,20 @@
 //! Counts the votes for one batch. Each write may have different voters.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use super::saved::{Choice, Quorum};
 use crate::certificate::Vote;
-use crate::formats::batch::HashedBatch;
-use crate::formats::certificate::VoteSet;
 use crate::formats::votes::{BatchVotes, Bitmap};
-use crate::map::Epoch;
+use crate::map::Map;
+use crate::merkle::Tree;
 use crate::rules::quorum::Faults;
 
 /// The votes for a batch, in one epoch. Its owner verifies each vote, or all before it uses them.
 #[derive(Debug)]
 pub struct VoteCount {
-    faults: Faults,
+    map: Map,
+    tree: Arc<Tree>,
     votes: BatchVotes,
     /// The member that cast each of `votes`.
     voters: Vec<usize>,
@@ -21,11 +23,12 @@ pub struct VoteCount {
 }
 
 impl VoteCount {
-    /// A count with no vote.
-    pub fn new(faults: Faults, epoch: Epoch, batch: &HashedBatch) -> Self {
-        let votes = BatchVotes { root: batch.root(), epoch, votes: Vec::new() };
+    /// A count with no vote, for the batch with this tree.
+    pub fn new(map: Map, tree: Arc<Tree>) -> Self {
+        let votes = BatchVotes { root: tree.root(), epoch: map.epoch(), votes: Vec::new() };
         Self {
-            faults,
+            map,
+            tree,
             votes,
             voters: Vec::new(),
             accepted: BTreeMap::new(),
@@ -57,11 +60,15 @@ impl VoteCount {
     }
 
     /// The writes that have reached 2f+1 votes since the last call, each with its votes.
-    pub fn take_chosen(&mut self, batch: &HashedBatch) -> Vec<(usize, Vec<VoteSet>)> {
-        let chosen = self.faults.accepted_by_quorum(self.accepted.values().copied());
-        let news = (chosen & Bitmap::all(batch.writes().len())) - self.reported;
+    pub fn take_chosen(&mut self) -> Vec<Choice> {
+        let chosen = Faults(self.map.faults()).accepted_by_quorum(self.accepted.values().copied());
+        let news = (chosen & Bitmap::all(self.tree.width())) - self.reported;
         self.reported = self.reported | news;
-        self.votes.by_write(batch.tree(), news)
+        let (sets, mut choices) =
+            (self.votes.sets(self.tree.clone(), news), Vec::with_capacity(news.len()));
+        let quorum = Arc::new(Quorum { map: self.map.clone(), sets });
+        choices.extend(news.iter().map(|index| Choice { quorum: quorum.clone(), index }));
+        choices
     }
 
     /// The votes, for a replica that asks.

@@ -45,15 +45,12 @@ impl Faults {
         if accepted.len() <= 2 * self.0 {
             return Bitmap::EMPTY;
         }
-        // Element i has the writes that more than i members have accepted.
-        let mut reached: SmallVec<[Bitmap; 8]> = smallvec![Bitmap::EMPTY; 2 * self.0 + 1];
-        for bitmap in accepted {
-            for count in (1..reached.len()).rev() {
-                reached[count] = reached[count] | reached[count - 1] & bitmap;
-            }
-            reached[0] = reached[0] | bitmap;
-        }
-        reached[2 * self.0]
+        named_by(2 * self.0 + 1, accepted)
+    }
+
+    /// The writes that f+1 members have named, and so an honest one. It takes one bitmap for each member.
+    pub fn named_by_honest(self, named: impl IntoIterator<Item = Bitmap>) -> Bitmap {
+        named_by(self.0 + 1, named)
     }
 
     /// The highest value that f+1 members have reached, and so an honest one.
@@ -76,6 +73,18 @@ impl Faults {
     pub fn reached_by_all<T: Ord>(self, shown: impl IntoIterator<Item = (usize, T)>) -> Option<T> {
         reached_by(3 * self.0 + 1, shown)
     }
+}
+
+fn named_by(count: usize, bitmaps: impl IntoIterator<Item = Bitmap>) -> Bitmap {
+    // Element i has the writes that more than i members have named.
+    let mut reached: SmallVec<[Bitmap; 8]> = smallvec![Bitmap::EMPTY; count];
+    for bitmap in bitmaps {
+        for more in (1..count).rev() {
+            reached[more] = reached[more] | reached[more - 1] & bitmap;
+        }
+        reached[0] = reached[0] | bitmap;
+    }
+    reached[count - 1]
 }
 
 /// Takes pairs of a member and a value. A member counts with its highest.

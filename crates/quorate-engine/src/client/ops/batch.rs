@@ -10,12 +10,14 @@ use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::{Cipher, Output, Progress};
 use quorate_protocol::certificate::{Vote, VoteRoot, batch_leaf};
-use quorate_protocol::crypto::{Digest, Verified};
+use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::formats::batch::{self, HashedBatch};
+use quorate_protocol::formats::batch;
 use quorate_protocol::formats::votes::{AcceptedTree, Bitmap};
 use quorate_protocol::formats::write::HashedWrite;
-use quorate_protocol::register::VoteCount;
+use quorate_protocol::merkle::Tree;
+use quorate_protocol::record::Fingerprint;
+use quorate_protocol::register::{Choice, VoteCount};
 use quorate_protocol::time::Micros;
 use quorate_protocol::verifier::SignedStatement;
 use quorate_protocol::wire::{Request, Voted};
@@ -32,14 +34,17 @@ struct Unchecked {
 }
 
 /// What one member says that it has accepted, and in how many votes.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Claim {
     accepted: Bitmap,
     votes: u16,
+    /// The tails that it has given and that no call has been told of, and the writes of all that it has given.
+    untold: Vec<(u16, Ballot)>,
+    tailed: Bitmap,
 }
 
 pub(crate) struct Batch {
-    hashed: Verified<HashedBatch>,
+    tree: Arc<Tree>,
     sent: Arc<batch::Batch>,
     /// The lowest ballot of its writes.
     lowest: Ballot,
@@ -51,6 +56,9 @@ pub(crate) struct Batch {
     given_up: Bitmap,
     /// Those whose calls hear of each vote, since some member has refused them.
     watched: Bitmap,
+    /// Those whose calls hear of each tail: they have met a rival, or f+1 members say that one waits. A liar could
+    /// otherwise give every call work.
+    contested: Bitmap,
     claims: SmallVec<[Claim; 10]>,
     unchecked: Vec<Unchecked>,
     checking: Vec<Unchecked>,
@@ -65,20 +73,17 @@ impl Batch {
     pub(crate) fn new(
         cx: &mut Context<impl Cipher>,
         round: &mut Round,
-        writes: Vec<(JobId, Arc<HashedWrite>)>,
+        (jobs, writes): (Vec<JobId>, Vec<Arc<HashedWrite>>),
+        contested: Bitmap,
     ) -> Self {
         cx.counters.batches += 1;
         cx.counters.items += writes.len() as u64;
-        let (jobs, writes): (Vec<_>, Vec<_>) =
-            writes.into_iter().map(|(job, write)| (job, Arc::unwrap_or_clone(write))).unzip();
-        let hashed = HashedBatch::sign(&cx.links.map.cluster, &cx.key, writes);
-        let is_essential =
-            |at: &usize| cx.outbox.essential.contains(&hashed.writes()[*at].key().id);
+        let (sent, tree) = batch::Batch::sign(&cx.links.map.cluster, &cx.key, &writes);
+        let is_essential = |at: &usize| cx.outbox.essential.contains(&sent.writes[*at].0);
         let essential = (0..jobs.len()).filter(is_essential).collect();
-        let sent = Arc::new(batch::Batch { essential, ..hashed.batch() });
-        let bytes = hashed.writes().iter().map(weight).sum();
-        let lowest =
-            hashed.writes().iter().map(|it| it.header().ballot).fold(Ballot::MAX, Ord::min);
+        let (sent, tree) = (Arc::new(batch::Batch { essential, ..sent }), Arc::new(tree));
+        let bytes = writes.iter().map(|write| weight(write)).sum();
+        let lowest = writes.iter().map(|it| it.header().ballot).fold(Ballot::MAX, Ord::min);
         round.wake += cx.grace(round.group);
         // A member that is catching up would otherwise fetch the writes from its peers at several times the
         // cost, and under full load might never finish.
@@ -91,14 +96,15 @@ impl Batch {
         }
         Self {
             open: Bitmap::all(jobs.len()),
-            count: VoteCount::new(cx.threshold(), cx.links.map.epoch(), &hashed),
+            count: VoteCount::new(cx.links.map.clone(), tree.clone()),
             load: Some((bytes, cx.outbox.started(round.group, bytes))),
-            hashed,
+            tree,
             sent,
             lowest,
             jobs,
             given_up: Bitmap::EMPTY,
             watched: Bitmap::EMPTY,
+            contested,
             claims: smallvec![Claim::default(); round.members.len()],
             unchecked: Vec::new(),
             checking: Vec::new(),
@@ -107,7 +113,7 @@ impl Batch {
     }
 
     pub(crate) fn root(&self) -> Digest {
-        self.hashed.root()
+        self.tree.root()
     }
 
     /// The jobs that wait for it.
@@ -144,7 +150,7 @@ impl Batch {
         place: usize,
         tail: Option<Ballot>,
     ) {
-        let ballot = self.hashed.writes()[index].header().ballot;
+        let ballot = self.sent.writes[index].1.header.ballot;
         cx.jobs.tell(self.jobs[index], News::Voted { place, ballot, tail });
     }
 
@@ -160,7 +166,7 @@ impl Batch {
         cx: &mut Context<impl Cipher>,
         round: &Round,
         place: usize,
-        Voted { accepted, tails, path, signature, .. }: Voted,
+        Voted { accepted, mut tails, path, signature, .. }: Voted,
     ) -> Option<bool> {
         let fits = (accepted - Bitmap::all(self.jobs.len())).is_empty()
             && tails.len() <= accepted.len()
@@ -181,11 +187,31 @@ impl Batch {
             is_extra: claim.votes > EAGER_VOTES,
         });
         (news & self.open & self.watched).iter().for_each(|it| self.tell_vote(cx, it, place, None));
-        for (index, tail) in tails.into_iter().filter(|it| (news & self.open).contains(it.0.into()))
-        {
-            self.tell_vote(cx, index.into(), place, Some(tail));
+        tails.retain(|(index, _)| (news & self.open).contains((*index).into()));
+        tails.truncate(news.len());
+        if !tails.is_empty() {
+            self.take_tails(cx, place, tails);
         }
         Some(true)
+    }
+
+    fn take_tails(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        place: usize,
+        tails: Vec<(u16, Ballot)>,
+    ) {
+        let claim = &mut self.claims[place];
+        claim.tailed = claim.tailed | tails.iter().map(|(index, _)| usize::from(*index)).collect();
+        claim.untold.extend(tails);
+        let tailed = self.claims.iter().map(|claim| claim.tailed);
+        self.contested = self.contested | self.watched | cx.threshold().named_by_honest(tailed);
+        for place in 0..self.claims.len() {
+            let is_due = |(index, _): &mut (u16, Ballot)| self.contested.contains((*index).into());
+            for (index, tail) in Vec::from_iter(self.claims[place].untold.extract_if(.., is_due)) {
+                self.tell_vote(cx, index.into(), place, Some(tail));
+            }
+        }
     }
 
     /// The open writes that the checked votes and these would choose.
@@ -217,7 +243,7 @@ impl Batch {
         let needed = (0..=usable).rev().take_while(suffices).last().filter(|_| !most.is_empty());
         self.checking = self.unchecked.drain(..needed.unwrap_or(0)).collect();
         let signed = |Unchecked { accepted, vote, .. }: &Unchecked| {
-            let tree = AcceptedTree::new(self.hashed.tree(), *accepted).expect("the vote fits");
+            let tree = AcceptedTree::new(&*self.tree, *accepted).expect("the vote fits");
             let root =
                 vote.path.root(batch_leaf(&tree.subject())).expect("the path is well formed");
             let statement = VoteRoot { epoch: map.epoch(), incarnations: &vote.incarnations, root };
@@ -247,14 +273,14 @@ impl Batch {
                 false => cx.link(round.group, place).score.voted_falsely(now),
             }
         }
-        let chosen = self.count.take_chosen(&self.hashed);
+        let chosen = self.count.take_chosen();
         if !chosen.is_empty() {
             cx.sent.chose(self.count.votes(), &mut cx.links.outputs);
         }
-        self.open = self.open - chosen.iter().map(|(index, _)| *index).collect();
-        for (index, votes) in chosen {
-            let write = self.hashed.writes()[index].rank().fingerprint;
-            cx.jobs.tell(self.jobs[index], News::Chosen(write, votes));
+        self.open = self.open - chosen.iter().map(Choice::index).collect();
+        for choice in chosen {
+            let (call, write) = (self.jobs[choice.index()], self.tree.leaf(choice.index()));
+            cx.jobs.tell(call, News::Chosen(Fingerprint(write.0), choice));
         }
     }
 
@@ -286,7 +312,7 @@ impl Batch {
         }
         round.members[place].asked = true;
         for index in (self.open - self.given_up).iter() {
-            let ballot = self.hashed.writes()[index].header().ballot;
+            let ballot = self.sent.writes[index].1.header.ballot;
             cx.jobs.tell(self.jobs[index], News::Withheld { place, ballot });
         }
     }

@@ -75,7 +75,9 @@ impl<C: Cipher> Context<C> {
 
     fn tell_times(&mut self, job: JobId, times: Result<Times, Cause>) {
         match times {
-            _ if self.jobs.is_call(job) => self.jobs.tell(job, News::Clocks(times.map(drop))),
+            _ if self.jobs.row_of(job).is_some() => {
+                self.jobs.tell(job, News::Clocks(times.map(drop)))
+            }
             Ok(times) => {
                 self.jobs.succeed(job, Success { times: Some(times), ..Success::default() })
             }

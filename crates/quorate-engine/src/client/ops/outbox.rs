@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use super::writes::RowId;
 use crate::client::context::Context;
 use crate::client::jobs::JobId;
 use crate::client::{Cipher, Tuning};
@@ -15,9 +16,18 @@ use quorate_protocol::wire::FRAME_BUDGET;
 /// About what a write takes on the wire, apart from its ciphertext.
 const HEADER_BYTES: usize = 96;
 
+struct Item {
+    call: JobId,
+    write: Arc<HashedWrite>,
+    /// Its weight, which is needed when the write is no longer in the processor's cache.
+    bytes: usize,
+}
+
 #[derive(Default)]
 struct Tray {
-    items: VecDeque<(JobId, Arc<HashedWrite>)>,
+    items: VecDeque<Item>,
+    /// The rows whose functions run when the next batch is signed.
+    due: Vec<RowId>,
     /// The weight of `items`.
     bytes: usize,
     /// The bytes of the batches sent and not yet finished.
@@ -39,7 +49,7 @@ impl Outbox {
     /// How many of a group's items could be sent now, if `limit` bytes may be on their way.
     pub(crate) fn ready(&self, (group, limit): (GroupId, usize), tuning: &Tuning) -> usize {
         let has_room = |tray: &&Tray| tray.on_wire < limit.min(tuning.limits.batch_bytes_in_flight);
-        self.trays.get(&group).filter(has_room).map_or(0, |tray| tray.items.len())
+        self.trays.get(&group).filter(has_room).map_or(0, |tray| tray.items.len() + tray.due.len())
     }
 
     /// How much of a group's items waits.
@@ -57,18 +67,22 @@ impl Outbox {
         &mut self,
         (group, limit): (GroupId, usize),
         tuning: &Tuning,
-    ) -> Option<Vec<(JobId, Arc<HashedWrite>)>> {
+    ) -> Option<(Vec<JobId>, Vec<Arc<HashedWrite>>)> {
         let most = self.ready((group, limit), tuning).min(tuning.batch_items.clamp(1, MAX_ITEMS));
-        let tray = self.trays.get_mut(&group).filter(|_| most > 0)?;
+        let tray = self.trays.get_mut(&group)?;
         let mut bytes = 0;
-        let fits = |(_, item): &&(JobId, Arc<HashedWrite>)| {
+        let fits = |item: &&Item| {
             let before = bytes;
-            bytes += item.ciphertext().len();
+            bytes += item.bytes - HEADER_BYTES;
             before < FRAME_BUDGET
         };
         let count = tray.items.iter().take(most).take_while(fits).count();
-        tray.bytes -= tray.items.range(..count).map(|(_, item)| weight(item)).sum::<usize>();
-        Some(tray.items.drain(..count).collect())
+        tray.bytes -= tray.items.range(..count).map(|item| item.bytes).sum::<usize>();
+        (count > 0).then(|| tray.items.drain(..count).map(|item| (item.call, item.write)).unzip())
+    }
+
+    pub(crate) fn take_due(&mut self, group: GroupId) -> Vec<RowId> {
+        self.trays.get_mut(&group).map_or_else(Vec::new, |tray| std::mem::take(&mut tray.due))
     }
 
     /// Counts a batch as in flight, until it has [finished](Self::finished). Returns how many bytes are
@@ -86,9 +100,8 @@ impl Outbox {
     /// Takes a call's write back, so that no batch has two of one key.
     pub(crate) fn withdraw(&mut self, group: GroupId, job: JobId) {
         let Some(tray) = self.trays.get_mut(&group) else { return };
-        let place = tray.items.iter().position(|(other, _)| *other == job);
-        tray.bytes -=
-            place.and_then(|at| tray.items.remove(at)).map_or(0, |(_, write)| weight(&write));
+        let place = tray.items.iter().position(|item| item.call == job);
+        tray.bytes -= place.and_then(|at| tray.items.remove(at)).map_or(0, |item| item.bytes);
     }
 }
 
@@ -97,7 +110,14 @@ impl<C: Cipher> Context<C> {
     pub(crate) fn post(&mut self, group: GroupId, job: JobId, write: Arc<HashedWrite>) {
         self.queue(group);
         let tray = self.outbox.trays.entry(group).or_default();
-        tray.bytes += weight(&write);
-        tray.items.push_back((job, write));
+        let bytes = weight(&write);
+        tray.bytes += bytes;
+        tray.items.push_back(Item { call: job, write, bytes });
+    }
+
+    /// Has a row fall due when its group's next batch is signed.
+    pub(crate) fn postpone(&mut self, group: GroupId, row: RowId) {
+        self.queue(group);
+        self.outbox.trays.entry(group).or_default().due.push(row);
     }
 }

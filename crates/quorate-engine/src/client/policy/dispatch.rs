@@ -13,6 +13,7 @@ use crate::client::context::Context;
 use crate::client::jobs::JobId;
 use crate::client::ops::lookup::{Lookup, Readers, Wanted};
 use crate::client::ops::task::Phase;
+use crate::client::ops::writes::RowId;
 use crate::client::{Cause, Cipher, Client, Host};
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::record::Id;
@@ -42,14 +43,14 @@ pub(crate) enum Work {
     Get,
     /// The first of a key's updates, with its size if that is known. Later ones join it, and take no
     /// place of their own.
-    Update(usize),
+    Update(RowId, usize),
 }
 
 impl Work {
     /// How much it is known to add to a later batch of writes.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Update(size) => *size,
+            Self::Update(_, size) => *size,
             Self::Get => 0,
         }
     }
@@ -58,7 +59,7 @@ impl Work {
     fn duration(&self, Signal { round_trip, vote_trip, .. }: Signal) -> Micros {
         match self {
             Self::Get => round_trip,
-            Self::Update(_) => 2 * round_trip + vote_trip,
+            Self::Update(..) => 2 * round_trip + vote_trip,
         }
     }
 }
@@ -74,7 +75,7 @@ pub(crate) struct Waiting {
 /// The operations that begin with one batch.
 struct Boarded {
     reads: Vec<Wanted>,
-    updated: Vec<Id>,
+    updated: Vec<RowId>,
     /// How many places the reads took.
     admitted_reads: usize,
 }
@@ -230,7 +231,7 @@ impl<C: Cipher> Context<C> {
         let queue = self.queue(group);
         let load = queue.bandwidth.load(size);
         queue.lane(load).begun_bytes += load;
-        self.jobs.hold_load(job, group, load);
+        self.jobs.hold_load(job, group, load as u32);
     }
 }
 
@@ -328,21 +329,24 @@ impl<C: Cipher> Client<C> {
             return;
         }
         let signal = self.cx.group(group).ranking.signal;
-        while let Some(Waiting { job, id, work, .. }) = self.cx.queue(group).shed(now, signal) {
+        while let Some(Waiting { job, work, .. }) = self.cx.queue(group).shed(now, signal) {
             let cause = self.cx.blockage(group, |_| None).unwrap_or(Cause::Overloaded);
-            match (work, self.writes.get_mut(&id)) {
-                (Work::Update(_), Some(writes)) if writes.is_waiting() => {
-                    writes.refuse_queued(&mut self.cx, &cause);
-                    self.stirred.push(id);
-                }
-                (Work::Update(_), _) => {}
-                _ => self.cx.jobs.fail(job, cause),
+            let Work::Update(row, _) = work else {
+                self.cx.jobs.fail(job, cause);
+                continue;
+            };
+            if let Some(writes) = self.rows.get_mut(row).filter(|it| it.is_waiting()) {
+                writes.refuse_queued(&mut self.cx, &cause);
             }
         }
         self.run_writes(host);
     }
 
     fn sign(&mut self, group: GroupId, host: &mut dyn Host) {
+        for row in self.cx.outbox.take_due(group) {
+            self.rows.get_mut(row).into_iter().for_each(|writes| writes.fall_due(&mut self.cx));
+        }
+        self.run_writes(host);
         let limit = self.cx.queue(group).bandwidth.window();
         while let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
             self.start_batch(group, items);
@@ -430,11 +434,11 @@ impl<C: Cipher> Client<C> {
                     reads[number].needs_value |= is_new || self.cx.jobs.has_caller(job);
                     reads[number].readers.push(job);
                 }
-                Work::Update(_) if !is_new => updated.push(id),
-                Work::Update(_) => match self.writes.get_mut(&id) {
+                Work::Update(row, _) if !is_new => updated.push(row),
+                Work::Update(row, _) => match self.rows.get_mut(row) {
                     Some(writes) if writes.is_waiting() => {
                         writes.admit(&mut self.cx, group);
-                        updated.push(id);
+                        updated.push(row);
                     }
                     _ => self.cx.queue(group).flow.end_write(),
                 },
@@ -453,7 +457,7 @@ mod tests {
         let trip = 200 * MILLISECOND;
         let signal = Signal { round_trip: trip, vote_trip: trip, ..Signal::default() };
         let put = |since| {
-            let (deadline, work) = (since + 5 * SECOND, Work::Update(0));
+            let (deadline, work) = (since + 5 * SECOND, Work::Update(RowId::default(), 0));
             Waiting { job: since, id: Id([0; 16]), since, deadline, work }
         };
         let late = 5 * SECOND - 2 * put(0).work.duration(signal);
@@ -472,7 +476,7 @@ mod tests {
         let mut queue = Queue::default();
         queue.lane(LARGE).begun_bytes = queue.bandwidth.limit;
         for job in 0..2 {
-            let (id, work) = (Id([0; 16]), Work::Update(1 << 20));
+            let (id, work) = (Id([0; 16]), Work::Update(RowId::default(), 1 << 20));
             queue.push(Waiting { job, id, since: 0, deadline: SECOND, work });
         }
         assert!(queue.admit().is_none());

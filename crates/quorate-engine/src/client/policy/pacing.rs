@@ -102,6 +102,10 @@ impl Pacing {
         self.last_break = (now + length, length);
     }
 
+    pub(crate) fn is_on(&self) -> bool {
+        self.is_on
+    }
+
     fn gaps(&self) -> &Gaps {
         &GAPS[usize::from(self.has_many_groups)]
     }

@@ -38,19 +38,19 @@ impl<C: Cipher> Client<C> {
             (bytes > 0).then_some((round.in_line_since, round.request, key, bytes))
         };
         let of_tasks = self.tasks.values().filter_map(|task| holding(&task.round, None));
-        let of_keys = self.writes.iter().filter_map(|(id, it)| holding(it.round()?, Some(*id)));
+        let of_keys = self.rows.iter().filter_map(|it| holding(it.round()?, Some(it.row)));
         let mut holders = Vec::from_iter(of_tasks.chain(of_keys));
         holders.sort_unstable();
         let (mut kept, most) = (0, self.cx.tuning.limits.retained_reply_bytes / 2);
         for (_, request, key, bytes) in holders {
-            if key.and_then(|id| self.writes.get_mut(&id)).is_some_and(|it| it.lighten(place)) {
+            if key.and_then(|row| self.rows.get_mut(row)).is_some_and(|it| it.lighten(place)) {
                 continue;
             }
             if kept == 0 || kept + bytes <= most {
                 kept += bytes;
-            } else if let Some(writes) = key.and_then(|id| self.writes.get_mut(&id)) {
+            } else if let Some(writes) = key.and_then(|row| self.rows.get_mut(row)) {
                 writes.discard(place);
-                self.stirred.extend(key);
+                writes.stir(&mut self.cx);
             } else if let Some(task) = self.tasks.get_mut(&request) {
                 task.discard(place);
             }

@@ -8,7 +8,6 @@ mod regain;
 
 use std::ops::{Index, IndexMut};
 use std::pin::pin;
-use std::rc::Rc;
 
 use futures_util::future::{maybe_done, select};
 use smallvec::SmallVec;
@@ -27,9 +26,9 @@ use crate::error::Error;
 use crate::transactions::cleanup::Cleanup;
 use crate::transactions::status::AttemptId;
 use crate::transactions::version::Change;
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
+use quorate_protocol::register;
 use quorate_protocol::time::{Micros, Now};
 
 /// Why an attempt has not committed, or has gone on without a member.
@@ -75,7 +74,7 @@ struct Key {
     fault: Option<Box<Halt>>,
     /// What the members have written.
     change: Option<Change>,
-    certificate: Option<Box<Certificate>>,
+    certificate: Option<register::Saved>,
 }
 
 /// An attempt's keys, in the order of their ids.
@@ -265,7 +264,7 @@ impl Owner {
     }
 
     /// Gives the certificate of the decision, if there is anything to decide.
-    async fn attempt(&mut self) -> Result<Option<Rc<Certificate>>, Halt> {
+    async fn attempt(&mut self) -> Result<Option<register::Saved>, Halt> {
         if self.members.is_empty() {
             return Err(Halt::Conflict);
         }

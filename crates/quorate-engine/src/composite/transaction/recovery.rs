@@ -132,7 +132,7 @@ pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<()
 /// What the client now knows of the namespace in which it has saved this write.
 pub(super) fn resolver(handle: &Handle, saved: &Saved) -> Resolver {
     Resolver {
-        namespace: saved.certificate.key.namespace,
+        namespace: saved.certificate.key().namespace,
         recovered: handle.with(|it| it.recovered),
     }
 }
@@ -250,7 +250,7 @@ async fn recover(handle: &Handle, record: u8, mut stale: Vec<&Entry>) -> Result<
     });
     let aborts = stale.iter().map(|entry| status::edit(handle, record, Edit::Abort(entry.serial)));
     let Some(saved) = join_all(aborts).await.pop().transpose()? else { return Ok(()) };
-    let mut cleanups = Cleanup::sweep(saved.certificate.key.namespace, record, &saved.copy, next);
+    let mut cleanups = Cleanup::sweep(saved.certificate.key().namespace, record, &saved.copy, next);
     cleanups.retain(|it| stale.binary_search_by_key(&it.id().serial, |entry| entry.serial).is_ok());
     // They go on after the sweep's deadline.
     let background = in_background(handle);

@@ -15,10 +15,10 @@ use crate::composite::executor::Handle;
 use crate::envelope::Space;
 use crate::error::Error;
 use crate::transactions::status::{AttemptId, Copies, Serial, Status, StatusCopy};
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
+use quorate_protocol::register;
 use quorate_protocol::time::{Micros, SECOND};
 
 /// How many records one client spreads its attempts over.
@@ -45,7 +45,7 @@ pub(super) enum Edit {
 /// A write that has made an edit, if its entry allowed that.
 pub(super) struct Saved {
     pub(super) copy: StatusCopy,
-    pub(super) certificate: Rc<Certificate>,
+    pub(super) certificate: register::Saved,
     /// The entry that the edit added. A full record adds none.
     pub(super) opened: Option<AttemptId>,
 }
@@ -230,13 +230,14 @@ async fn write_all(handle: Handle, record: u8) {
         let ((requests, removed, copy), since) = (Default::default(), handle.now().steady);
         let batch = Batch { handle: handle.clone(), record, requests, removed, copy, since };
         let batch = Rc::new(RefCell::new(batch));
-        let write = Write { takes_rubbish: true, keeps_promise: true, ..Write::hosted() };
+        let write =
+            Write { takes_rubbish: true, keeps_promise: true, is_prompt: true, ..Write::hosted() };
         let write =
             Operation::Admitted(Operation::Overdraw(Growth::Create, Box::new(write.into())).into());
         let saved = handle.host(key, write, Decider::Function(batch.clone()));
         let saved = groups::expect(&handle, (key, Need::Writes), saved).await;
         match saved.and_then(|saved| saved.certificate.ok_or(Cause::Locked.into())) {
-            Ok(certificate) => batch.borrow_mut().succeed(certificate.into()),
+            Ok(certificate) => batch.borrow_mut().succeed(certificate),
             Err(error) => batch.borrow_mut().fail(&error.into_not_applied()),
         }
     }
@@ -315,10 +316,10 @@ impl Batch {
         status
     }
 
-    fn succeed(&mut self, certificate: Rc<Certificate>) {
+    fn succeed(&mut self, certificate: register::Saved) {
         let (handle, record) = (&self.handle, self.record);
         let (copy, namespace) =
-            (self.copy.take().expect("it has answered"), certificate.key.namespace);
+            (self.copy.take().expect("it has answered"), certificate.key().namespace);
         handle.with(|it| it.pace.time_round(handle.now().steady - self.since));
         handle.with(|it| it.statuses.copies.learn(record, &copy));
         // In a namespace with no gateway, what crashed clients leave would fill the record.

@@ -101,7 +101,7 @@ struct Running {
     found: Value,
     ballots: usize,
     alarm: Micros,
-    steps: Vec<WriteStep>,
+    steps: Steps,
 }
 
 struct Sent {
@@ -212,7 +212,7 @@ impl Client {
     }
 
     pub fn begin(&mut self, now: Micros, name: u8, call: Call, history: &mut History) -> bool {
-        let (key, mut steps) = (key(name), Vec::new());
+        let (key, mut steps) = (key(name), Steps::new());
         if self.calls.contains_key(&key.id) {
             return false;
         }
@@ -274,7 +274,9 @@ impl Client {
                     return;
                 };
                 sent.count.add(member, accepted, vote);
-                let mut chosen = BTreeMap::from_iter(sent.count.take_chosen(&sent.batch));
+                let mut chosen = BTreeMap::from_iter(
+                    sent.count.take_chosen().into_iter().map(|it| (it.index(), it)),
+                );
                 sent.has_chosen |= !chosen.is_empty();
                 for index in accepted.iter() {
                     let write = &sent.batch.writes()[index];
@@ -286,7 +288,7 @@ impl Client {
                     let tail = tails.iter().find(|(at, _)| *at == index).map(|(_, tail)| *tail);
                     call.hear_vote(member, write.header().ballot, tail);
                     if let Some(votes) = chosen.remove(&index) {
-                        call.chosen(write.rank().fingerprint, self.cx.map.epoch(), votes, steps);
+                        call.chosen(write.rank().fingerprint, votes, steps);
                     }
                 }
             }
@@ -333,7 +335,7 @@ impl Client {
             Arc::new(HashedBatch::sign(&cluster(), &self.secret, writes.into_values().collect()));
         signed.add(self.cx.map.epoch(), &batch);
         if !self.sent.iter().any(|sent| sent.batch.root() == batch.root()) {
-            let count = VoteCount::new(self.cx.faults(), self.cx.map.epoch(), &batch);
+            let count = VoteCount::new(self.cx.map.clone(), crate::samples::tree_of(&batch));
             self.sent.push_front(Sent {
                 batch: batch.clone(),
                 count,

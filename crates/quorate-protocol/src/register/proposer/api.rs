@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
-use super::super::To;
+use super::super::{Saved, To};
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::Horizon;
-use crate::formats::certificate::Certificate;
 use crate::formats::messages::Ask;
 use crate::formats::write::{DiscardTime, Flags, HashedWrite};
 
@@ -79,18 +79,21 @@ pub enum Outcome {
         /// Which, counting from 0 the writes of [`Purpose::Effect`] that it made.
         attempt: usize,
         /// The evidence.
-        certificate: Box<Certificate>,
+        certificate: Saved,
     },
     /// It is an overwrite, and took effect just before the one that has this certificate.
-    Absorbed(Box<Certificate>),
+    Absorbed(Saved),
     /// Its housekeeping is chosen. So the last parent that it offered has taken effect, and no write of
     /// [`Purpose::Effect`] has or ever will.
-    Settled(Box<Certificate>),
+    Settled(Saved),
     /// No write of [`Purpose::Effect`] has taken effect, or ever will.
     NotApplied,
     /// One may have, or may still.
     Unknown,
 }
+
+/// The steps that a proposer has yet to have taken. An unopposed call has one at a time.
+pub type Steps = SmallVec<[WriteStep; 1]>;
 
 /// What a proposer asks of its driver.
 #[derive(Debug, PartialEq, Eq)]

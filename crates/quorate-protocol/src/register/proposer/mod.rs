@@ -12,13 +12,11 @@ use recovery::{Descent, Found, Recovery};
 
 use super::known::{Candidate, Known, holders};
 use super::promises::Promises;
-use super::{Context, Read, To};
+use super::{Choice, Context, Read, Saved, To};
 use crate::formats::ballot::{Ballot, Form, Rank};
 use crate::formats::bounds::Bounds;
-use crate::formats::certificate::{Certificate, VoteSet};
 use crate::formats::messages::{Ask, Round, Shown, Tell, Verdict};
 use crate::formats::write::{Flags, HashedWrite, Header, Trail, Write};
-use crate::map::Epoch;
 use crate::record::{Fingerprint, Key};
 use crate::rules::lineage::trail_after;
 
@@ -86,7 +84,7 @@ impl Proposer {
         key: Key,
         goal: Goal,
         kept: Option<KeptPromise>,
-        out: &mut Vec<WriteStep>,
+        out: &mut Steps,
     ) -> Self {
         let mut call = Self {
             goal,
@@ -144,12 +142,7 @@ impl Proposer {
     ///
     /// None of those promises may have been handed back. If any member recalls one or is forgotten, the
     /// offer is withdrawn, and the driver must send the prepare again.
-    pub fn agreed(
-        &mut self,
-        top: Fingerprint,
-        read: Read<Arc<HashedWrite>>,
-        out: &mut Vec<WriteStep>,
-    ) {
+    pub fn agreed(&mut self, top: Fingerprint, read: Read<Arc<HashedWrite>>, out: &mut Steps) {
         assert!(
             matches!(self.phase, Phase::Preparing) && !self.is_in_doubt(),
             "it is a first prepare"
@@ -178,7 +171,7 @@ impl Proposer {
     }
 
     /// Takes in what a member says, with its bounds at that time.
-    pub fn hear(&mut self, member: usize, bounds: Bounds, tell: Tell, out: &mut Vec<WriteStep>) {
+    pub fn hear(&mut self, member: usize, bounds: Bounds, tell: Tell, out: &mut Steps) {
         match tell {
             Tell::Shown(round, shown) if round >= self.first => {
                 let answer = self.known.shown(member, bounds, *shown);
@@ -203,7 +196,7 @@ impl Proposer {
         bounds: Bounds,
         verdict: Verdict,
         shown: Option<Box<Shown>>,
-        out: &mut Vec<WriteStep>,
+        out: &mut Steps,
     ) {
         let answer = shown.map(|shown| self.known.shown(member, bounds, *shown));
         if let Some(mut answer) = answer {
@@ -238,17 +231,8 @@ impl Proposer {
     }
 
     /// One of the call's writes has these 2f+1 verified votes.
-    pub fn chosen(
-        &mut self,
-        write: Fingerprint,
-        epoch: Epoch,
-        votes: Vec<VoteSet>,
-        out: &mut Vec<WriteStep>,
-    ) {
-        let certify = |write: &HashedWrite| {
-            let (key, chosen) = (*write.key(), write.link().clone());
-            Box::new(Certificate::new(epoch, key, chosen, votes))
-        };
+    pub fn chosen(&mut self, write: Fingerprint, votes: Choice, out: &mut Steps) {
+        let certify = |write: &Arc<HashedWrite>| Saved::new(write.clone(), votes);
         let latest = match &self.phase {
             Phase::Accepting(latest, found) if latest.rank().fingerprint == write => {
                 Some((latest, found))
@@ -272,7 +256,7 @@ impl Proposer {
     }
 
     /// Drops a member's answers.
-    pub fn forget(&mut self, member: usize, out: &mut Vec<WriteStep>) {
+    pub fn forget(&mut self, member: usize, out: &mut Steps) {
         self.known.forget(member);
         self.promises.forget(member);
         self.recovery.forget(member);
@@ -280,7 +264,7 @@ impl Proposer {
     }
 
     /// The key has other voters now, so it drops all answers and prepares again.
-    pub fn change_epoch(&mut self, out: &mut Vec<WriteStep>) {
+    pub fn change_epoch(&mut self, out: &mut Steps) {
         self.recovery.forget_all();
         self.watching = None;
         if !matches!(self.phase, Phase::Starting | Phase::Ended) {
@@ -289,7 +273,7 @@ impl Proposer {
     }
 
     /// Takes the next steps, if what it has heard allows any.
-    pub fn act(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+    pub fn act(&mut self, cx: &mut impl Context, out: &mut Steps) {
         if let Some(outcome) = self.absorbed(cx) {
             return self.end(outcome, None, out);
         }
@@ -315,7 +299,7 @@ impl Proposer {
     }
 
     /// The last step has taken too long.
-    pub fn retry(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+    pub fn retry(&mut self, cx: &mut impl Context, out: &mut Steps) {
         self.watching = None;
         match &self.phase {
             Phase::Preparing => self.retry_prepare(cx, out),
@@ -329,13 +313,7 @@ impl Proposer {
     ///
     /// # Panics
     /// If no offer stands.
-    pub fn write(
-        &mut self,
-        cx: &impl Context,
-        draft: Draft,
-        purpose: Purpose,
-        out: &mut Vec<WriteStep>,
-    ) {
+    pub fn write(&mut self, cx: &impl Context, draft: Draft, purpose: Purpose, out: &mut Steps) {
         let Draft { ciphertext, discard, flags } = draft;
         let may_be_blind = (self.goal, purpose) == (Goal::Overwrite, Purpose::Effect);
         assert!(may_be_blind || !flags.is_blind, "only a caller's overwrite may absorb another");
@@ -354,14 +332,14 @@ impl Proposer {
     ///
     /// # Panics
     /// If no offer stands, or it had no write.
-    pub fn repeat(&mut self, cx: &impl Context, out: &mut Vec<WriteStep>) {
+    pub fn repeat(&mut self, cx: &impl Context, out: &mut Steps) {
         let Base { trail, write, .. } = self.take_offer();
         let parent = write.expect("an absent key is repeated by a tombstone");
         self.propose(parent.identity(self.ballot(), trail, cx).into(), None, out);
     }
 
     /// Ends the call without another write. After a settled offer the outcome is "not applied".
-    pub fn leave(&mut self, out: &mut Vec<WriteStep>) {
+    pub fn leave(&mut self, out: &mut Steps) {
         let outcome =
             if self.recovery.is_in_doubt() { Outcome::Unknown } else { Outcome::NotApplied };
         self.end(outcome, None, out);
@@ -374,12 +352,12 @@ impl Proposer {
         base
     }
 
-    fn propose(&mut self, write: Arc<HashedWrite>, found: Option<Found>, out: &mut Vec<WriteStep>) {
+    fn propose(&mut self, write: Arc<HashedWrite>, found: Option<Found>, out: &mut Steps) {
         (self.phase, self.may_release) = (Phase::Accepting(write.clone(), found), false);
         out.push(WriteStep::Propose(write));
     }
 
-    fn offer(&mut self, base: Base, out: &mut Vec<WriteStep>) {
+    fn offer(&mut self, base: Base, out: &mut Steps) {
         let is_found_decided = base.candidate.is_some_and(|it| it.is_decided);
         let watermark = |it: Candidate| self.promises.tally().watermark_of(it.rank.fingerprint);
         out.push(WriteStep::Offer(Parent {
@@ -396,7 +374,7 @@ impl Proposer {
     }
 
     /// Withdraws an offer that the remaining promises no longer bear out.
-    fn review_offer(&mut self, out: &mut Vec<WriteStep>) {
+    fn review_offer(&mut self, out: &mut Steps) {
         let (Phase::Offered(base), true) = (&self.phase, self.may_release) else { return };
         let tally = self.promises.tally();
         if !base.candidate.map_or(tally.has_quorum(|_| true), |it| tally.is_current(it.rank)) {
@@ -414,7 +392,7 @@ impl Proposer {
     }
 
     /// Returns whether the promises give a parent, even if it must still fetch or trace that.
-    fn take_parent(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) -> bool {
+    fn take_parent(&mut self, cx: &mut impl Context, out: &mut Steps) -> bool {
         if !self.promises.tally().has_quorum(|_| true) {
             return false;
         }
@@ -445,7 +423,7 @@ impl Proposer {
         }
         let needs_value =
             self.is_in_doubt() || self.goal == Goal::Update || self.may_be_intent(cx, top);
-        let write = self.known.value(top).or(self.recovery.own(top).map(|(_, own)| own));
+        let write = self.known.value(top).or(self.recovery.own(top).map(|(_, own)| &**own));
         let write = write.filter(|_| needs_value).cloned().map(Arc::new);
         if needs_value && write.is_none() && !parent.rank.is_absent() {
             self.fetch(cx, top, out);
@@ -471,7 +449,7 @@ impl Proposer {
         !is_record && Flags::of(top, cx).is_intent
     }
 
-    fn fetch(&mut self, cx: &mut impl Context, top: Fingerprint, out: &mut Vec<WriteStep>) {
+    fn fetch(&mut self, cx: &mut impl Context, top: Fingerprint, out: &mut Steps) {
         if self.asked.value.replace(top) != Some(top) {
             let holders = holders(self.promises.tally(), top);
             let to = if holders.is_empty() { To::All } else { To::AnyOf(holders) };
@@ -479,7 +457,7 @@ impl Proposer {
         }
     }
 
-    fn retry_prepare(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+    fn retry_prepare(&mut self, cx: &mut impl Context, out: &mut Steps) {
         let has_quorum = self.promises.tally().has_quorum(|_| true);
         let parent = has_quorum.then(|| self.parent(cx)).flatten().map(|it| it.rank.fingerprint);
         if let Some(top) = parent
@@ -508,7 +486,7 @@ impl Proposer {
         }
     }
 
-    fn prepare_again(&mut self, is_stuck: bool, out: &mut Vec<WriteStep>) {
+    fn prepare_again(&mut self, is_stuck: bool, out: &mut Steps) {
         self.release(out);
         if matches!(std::mem::replace(&mut self.phase, Phase::Starting), Phase::Offered(_)) {
             out.push(WriteStep::Withdraw);
@@ -536,11 +514,7 @@ impl Proposer {
     }
 
     /// Learns what certified writes say of the call's own, so that it need not wait for its turn.
-    fn examine_certified(
-        &mut self,
-        cx: &mut impl Context,
-        out: &mut Vec<WriteStep>,
-    ) -> Option<Outcome> {
+    fn examine_certified(&mut self, cx: &mut impl Context, out: &mut Steps) -> Option<Outcome> {
         for rank in self.known.claimed_certified() {
             let is_telling =
                 self.recovery.telling_ballot().is_some_and(|least| least <= rank.ballot);
@@ -561,7 +535,7 @@ impl Proposer {
 
     /// A put that came while a higher ballot had the turn can't be absorbed before its own. That turn is
     /// being recalled, so it asks again.
-    fn lower_bounds(&mut self, cx: &impl Context, out: &mut Vec<WriteStep>) {
+    fn lower_bounds(&mut self, cx: &impl Context, out: &mut Steps) {
         let is_put = self.goal == Goal::Overwrite && !self.is_in_doubt() && self.is_queued();
         let Some(least) = is_put.then(|| self.recovery.absorbing_ballot()).flatten() else {
             return;
@@ -577,7 +551,7 @@ impl Proposer {
     }
 
     /// Asks for the next certified write, if the call is held up and such a write could end it.
-    fn watch(&mut self, out: &mut Vec<WriteStep>) {
+    fn watch(&mut self, out: &mut Steps) {
         let is_held_up = self.failures > 0 || self.is_queued();
         if self.watching.is_none() && is_held_up && !matches!(self.phase, Phase::Accepting(..)) {
             let absorbing =
@@ -590,13 +564,13 @@ impl Proposer {
         }
     }
 
-    fn release(&mut self, out: &mut Vec<WriteStep>) {
+    fn release(&mut self, out: &mut Steps) {
         if std::mem::take(&mut self.may_release) {
             out.push(WriteStep::Send(To::All, Ask::Leave(self.ballot())));
         }
     }
 
-    fn end(&mut self, outcome: Outcome, kept: Option<KeptPromise>, out: &mut Vec<WriteStep>) {
+    fn end(&mut self, outcome: Outcome, kept: Option<KeptPromise>, out: &mut Steps) {
         if !matches!(std::mem::replace(&mut self.phase, Phase::Ended), Phase::Ended) {
             self.release(out);
             out.push(WriteStep::Done(outcome, kept));

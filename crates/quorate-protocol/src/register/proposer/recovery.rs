@@ -6,8 +6,8 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::super::known::Known;
-use super::super::{Context, To};
-use super::api::{Outcome, WriteStep};
+use super::super::{Context, Saved, To};
+use super::api::{Outcome, Steps, WriteStep};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::{Ask, Round};
@@ -37,8 +37,10 @@ pub(super) struct Found {
 
 impl Found {
     /// Takes the certificate of the descendant.
-    pub(super) fn saved(self, mut certificate: Box<Certificate>) -> Outcome {
-        certificate.ancestors = self.links;
+    pub(super) fn saved(self, mut certificate: Saved) -> Outcome {
+        if !self.links.is_empty() {
+            certificate = Certificate { ancestors: self.links, ..certificate.certificate() }.into();
+        }
         Outcome::Saved { attempt: self.attempt, certificate }
     }
 }
@@ -86,7 +88,7 @@ impl Recovery {
     }
 
     /// The call's own write with this fingerprint.
-    pub(super) fn own(&self, fingerprint: Fingerprint) -> Option<(Found, &HashedWrite)> {
+    pub(super) fn own(&self, fingerprint: Fingerprint) -> Option<(Found, &Arc<HashedWrite>)> {
         let at = self.attempts.iter().position(|own| own.rank().fingerprint == fingerprint)?;
         Some((Found { attempt: self.dead + at, links: Vec::new() }, &self.attempts[at]))
     }
@@ -119,7 +121,7 @@ impl Recovery {
 
     /// Repeats the read, and only at the next retry the request for headers. A member that is short of room
     /// for replies would otherwise decline the same one of them every time.
-    pub(super) fn retry_trace(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+    pub(super) fn retry_trace(&mut self, cx: &mut impl Context, out: &mut Steps) {
         let Some(trace) = &mut self.trace else { return };
         trace.has_read_again = !trace.later.has_quorum(|_| true);
         if trace.has_read_again {
@@ -136,7 +138,7 @@ impl Recovery {
         cx: &mut impl Context,
         known: &Known,
         start: Fingerprint,
-        out: &mut Vec<WriteStep>,
+        out: &mut Steps,
     ) -> Descent {
         let none = Tally::new(cx.faults());
         let later =

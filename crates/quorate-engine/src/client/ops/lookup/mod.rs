@@ -145,6 +145,7 @@ impl Lookup {
         }
     }
 
+    /// The jobs of the keys that are open, in the order of the columns.
     pub(crate) fn jobs(&self) -> impl Iterator<Item = JobId> {
         self.readers.iter().flatten().copied()
     }
@@ -156,11 +157,6 @@ impl Lookup {
     /// The keys that are still open.
     pub(crate) fn into_keys(self) -> impl Iterator<Item = (Id, Readers)> {
         self.asked.reads.clone().into_iter().zip(self.readers).filter(|(_, it)| !it.is_empty())
-    }
-
-    /// The place that a key has in the columns.
-    pub(crate) fn numbers(&self) -> impl Iterator<Item = (usize, Id)> {
-        self.asked.reads.iter().copied().enumerate()
     }
 
     /// Takes a member's answer for one key out of its column, so that only the key's call counts it.

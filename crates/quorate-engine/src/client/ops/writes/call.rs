@@ -3,10 +3,11 @@
 //! An unopposed call shares a column and a batch with others, and needs nothing of its own. Any other
 //! goes on *alone*, with a round and timers.
 
+use super::RowId;
 use super::patience::{Awaited, Patience};
 use super::repeats::Repeats;
 use crate::client::context::Context;
-use crate::client::jobs::{Job, JobId, Jobs, News};
+use crate::client::jobs::{JobId, Jobs, News};
 use crate::client::ops::lookup::Leaver;
 use crate::client::ops::round::Round;
 use crate::client::policy::copies::Copies;
@@ -17,7 +18,7 @@ use quorate_protocol::formats::messages::{self, Ask, Prepare, Shown, Tell, Verdi
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::{
-    Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, To, WriteStep,
+    Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, Steps, To, WriteStep,
 };
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{Refusal, Request, RequestId};
@@ -56,6 +57,7 @@ pub(super) enum Need {
 
 pub(super) struct Call {
     id: Id,
+    row: RowId,
     pub(super) group: GroupId,
     pub(super) job: JobId,
     pub(super) goal: Goal,
@@ -73,7 +75,7 @@ pub(super) struct Call {
     /// Whether its first prepare waits for a ceiling's commit, and so brings no value.
     pub(super) is_uncovered: bool,
     proposer: Proposer,
-    steps: Vec<WriteStep>,
+    steps: Steps,
     first: messages::Round,
     prepare: Option<Prepare>,
     sent: Sent,
@@ -87,15 +89,16 @@ pub(super) struct Call {
 impl Call {
     pub(super) fn new(
         cx: &mut Context<impl Cipher>,
-        id: Id,
+        (id, row): (Id, RowId),
         goal: Goal,
         kept: Option<KeptPromise>,
     ) -> Self {
-        let (group, key, mut steps) = (cx.group_of(&id), cx.key_of(id), Vec::with_capacity(1));
+        let (group, key, mut steps) = (cx.group_of(&id), cx.key_of(id), Steps::new());
         Self {
             id,
+            row,
             group,
-            job: cx.jobs.open(Job::Call(id)),
+            job: cx.jobs.open_call(row),
             goal,
             began: cx.now,
             offer: None,
@@ -339,9 +342,7 @@ impl Call {
                 let refusal = Tell::Verdict { ballot, verdict, tail, shown: None };
                 self.hear(cx, place, (Bounds::default(), refusal), 0);
             }
-            News::Chosen(write, votes) => {
-                self.proposer.chosen(write, cx.links.map.epoch(), votes, &mut self.steps)
-            }
+            News::Chosen(write, votes) => self.proposer.chosen(write, votes, &mut self.steps),
             News::Withheld { .. } | News::Clocks(_) => {}
             News::Failed(cause) => self.failure = Some(cause),
         }
@@ -372,6 +373,7 @@ impl Call {
     pub(super) fn write(&mut self, cx: &mut Context<impl Cipher>, draft: Draft, purpose: Purpose) {
         self.offer = None;
         self.proposer.write(&cx.evidence(self.group), draft, purpose, &mut self.steps);
+        self.take_steps(cx);
     }
 
     /// Answers the offer with an identity write.
@@ -395,8 +397,8 @@ impl Call {
         if self.sent == Sent::InOutbox || self.alone.is_some() {
             self.give_up_write(cx);
         }
-        self.alone.iter().for_each(|alone| _ = cx.alarms.remove(&(alone.alarm, self.id)));
-        cx.jobs.cancel(self.job);
+        self.alone.iter().for_each(|alone| _ = cx.alarms.remove(&(alone.alarm, self.row)));
+        cx.jobs.close_call(self.job);
     }
 
     fn give_up_write(&mut self, cx: &mut Context<impl Cipher>) {
@@ -451,9 +453,12 @@ impl Call {
         cx: &mut Context<impl Cipher>,
     ) -> Option<(Outcome, Option<KeptPromise>)> {
         let (id, mut ended) = (self.id, None);
-        let mut steps = std::mem::take(&mut self.steps);
+        if self.steps.is_empty() {
+            return None;
+        }
+        let steps = std::mem::take(&mut self.steps);
         let is_over = matches!(steps.last(), Some(WriteStep::Done(..)));
-        for step in steps.drain(..) {
+        for step in steps {
             match step {
                 WriteStep::Send(_, leave @ Ask::Leave(_)) => {
                     cx.send_to_all(self.group, &Request::Ask(id, leave))
@@ -485,7 +490,6 @@ impl Call {
                 }
             }
         }
-        self.steps = steps;
         ended
     }
 
@@ -580,7 +584,7 @@ impl Call {
     }
 
     fn set_alarm(&mut self, cx: &mut Context<impl Cipher>, deadline: Micros) {
-        let (id, retry) = (self.id, self.retry_at(cx, deadline));
+        let (id, row, retry) = (self.id, self.row, self.retry_at(cx, deadline));
         let is_queued = self.proposer.is_queued();
         let alone = self.alone(cx);
         if is_queued && !std::mem::replace(&mut alone.has_reported_rival, true) {
@@ -589,7 +593,7 @@ impl Call {
         // A waiter has nothing to do before its next reminder.
         let wake = retry.filter(|_| is_queued).unwrap_or(alone.round.wake);
         let due = retry.into_iter().chain(alone.pause.map(|it| it.0)).fold(wake, Micros::min);
-        cx.alarms.remove(&(std::mem::replace(&mut alone.alarm, due), id));
-        cx.alarms.insert((due, id));
+        cx.alarms.remove(&(std::mem::replace(&mut alone.alarm, due), row));
+        cx.alarms.insert((due, row));
     }
 }

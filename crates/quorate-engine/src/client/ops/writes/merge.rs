@@ -1,14 +1,16 @@
 //! Runs the functions of the operations that share one write, each on the last one's result.
 
+use smallvec::SmallVec;
+
 use super::super::plaintexts::Opened;
 use crate::client::context::{COPY_BYTES, Context};
 use crate::client::jobs::JobId;
 use crate::client::{
-    Cause, Cipher, Decision, Found, Growth, Host, Replacement, Success, Times, Turn, Write,
+    Cause, Cipher, Decision, Found, Growth, Host, Replacement, Saved, Success, Times, Turn, Write,
 };
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::write::Flags;
+use quorate_protocol::record::Fingerprint;
 use quorate_protocol::register::{Parent, Purpose};
 use quorate_protocol::storage::{grows, size};
 use quorate_protocol::time::Micros;
@@ -23,7 +25,7 @@ pub(super) struct Entry {
     pub(super) must_write: bool,
     /// Present if it may be held back for overload: when it came, and its size if that is known.
     pub(super) arrival: Option<(Micros, usize)>,
-    /// What its function was last shown, and what it then did.
+    /// What its function was last shown, unless that is hosted, and what it then did.
     found: Found,
     pub(super) wrote: Option<Purpose>,
 }
@@ -39,19 +41,83 @@ impl Entry {
     }
 
     /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
-    pub(super) fn success(
-        self,
-        certificate: Option<Box<Certificate>>,
-        is_absorbed: bool,
-    ) -> Success {
+    pub(super) fn success(self, certificate: Option<Saved>, is_absorbed: bool) -> Success {
         let certificate = certificate.filter(|_| is_absorbed || self.wrote.is_some());
         let own = certificate.as_ref().filter(|_| !is_absorbed);
         Success {
             found: if let Found::Plaintext(it) = self.found { Some(it.into()) } else { None },
-            ballot: own.map(|it| it.subject().header.ballot),
+            ballot: own.map(Saved::ballot),
             certificate,
             ..Success::default()
         }
+    }
+}
+
+/// A key's operations, in order. The first ones are *merged* into its running call, and the rest are *queued*.
+#[derive(Default)]
+pub(super) struct Entries {
+    /// Most keys only ever have one.
+    all: SmallVec<[Entry; 1]>,
+    merged: usize,
+}
+
+impl Entries {
+    pub(super) fn push(&mut self, entry: Entry) {
+        self.all.push(entry);
+    }
+
+    pub(super) fn all(&self) -> &[Entry] {
+        &self.all
+    }
+
+    pub(super) fn merged(&self) -> &[Entry] {
+        &self.all[..self.merged]
+    }
+
+    pub(super) fn merged_mut(&mut self) -> &mut [Entry] {
+        &mut self.all[..self.merged]
+    }
+
+    pub(super) fn queued(&self) -> &[Entry] {
+        &self.all[self.merged..]
+    }
+
+    /// Merges the first that are queued. Gets share no call with writes, since they report the rank of the write
+    /// that decides them.
+    pub(super) fn merge_first(&mut self) {
+        let is_get = self.all[0].write.is_none();
+        self.merged = self.all.iter().take_while(|entry| entry.write.is_none() == is_get).count();
+    }
+
+    /// Queues again all but the first `count`.
+    pub(super) fn unmerge(&mut self, count: usize) {
+        self.merged_mut()[count..].iter_mut().for_each(|entry| entry.found = Found::Unread);
+        self.merged = count;
+    }
+
+    /// Keeps the merged ones that pass, and all that are queued.
+    fn retain_merged(&mut self, passes: impl Fn(&Entry) -> bool) {
+        let (mut left, count) = (self.merged, self.all.len());
+        self.all.retain(|entry| {
+            let is_queued = left == 0;
+            left = left.saturating_sub(1);
+            is_queued || passes(entry)
+        });
+        self.merged -= count - self.all.len();
+    }
+
+    /// Call it between calls.
+    pub(super) fn retain(&mut self, mut passes: impl FnMut(&Entry) -> bool) {
+        debug_assert_eq!(self.merged, 0);
+        self.all.retain(|entry| passes(entry));
+    }
+
+    pub(super) fn take_merged(&mut self) -> impl Iterator<Item = Entry> {
+        self.all.drain(..std::mem::take(&mut self.merged))
+    }
+
+    pub(super) fn take_queued(&mut self) -> impl Iterator<Item = Entry> {
+        self.all.drain(self.merged..)
     }
 }
 
@@ -67,10 +133,30 @@ pub(super) struct Scene {
     pub(super) held_since: Micros,
 }
 
+/// What is kept of a scene while a function has no answer.
+pub(super) struct Hold {
+    since: Micros,
+    pub(super) until: Micros,
+    top: Option<Fingerprint>,
+    found: Found,
+}
+
 impl Scene {
-    pub(super) fn new(cx: &mut Context<impl Cipher>, mut parent: Parent) -> Result<Self, Cause> {
+    pub(super) fn new(
+        cx: &mut Context<impl Cipher>,
+        mut parent: Parent,
+        held: Option<&Hold>,
+    ) -> Result<Self, Cause> {
         cx.check_has_key()?;
         let origin = parent.write.as_ref().map(|it| it.header().origin()).unwrap_or_default();
+        let held_since = held.map_or(cx.now.steady, |it| it.since);
+        let top = parent.write.as_ref().map(|write| write.rank().fingerprint);
+        if let Some(Hold { found: found @ Found::Plaintext(_), .. }) =
+            held.filter(|it| it.top == top)
+        {
+            let found = found.clone();
+            return Ok(Self { parent, found, origin, times: None, shortage: None, held_since });
+        }
         let found = match parent.write.as_ref().map(|write| cx.open(write)) {
             None if parent.missing_under.is_some() => Found::Absent,
             None => Found::Unread,
@@ -81,7 +167,12 @@ impl Scene {
             }
             Some(Err(_)) => Found::Rubbish,
         };
-        Ok(Self { parent, found, origin, times: None, shortage: None, held_since: cx.now.steady })
+        Ok(Self { parent, found, origin, times: None, shortage: None, held_since })
+    }
+
+    pub(super) fn hold(self, until: Micros) -> Hold {
+        let top = self.parent.write.map(|write| write.rank().fingerprint);
+        Hold { since: self.held_since, until, top, found: self.found }
     }
 }
 
@@ -106,7 +197,7 @@ fn growth(found: &Found, new: &Replacement, overhead: usize, left: u64) -> Growt
     }
 }
 
-/// Runs the functions in order. Those that can't share the write go to the front of `queue`.
+/// Runs the functions in order. Those that can't share the write go back to the queue.
 ///
 /// It leaves out those whose deadlines have passed, since their callers may have given up. It fails those
 /// that would grow a full namespace, since a write that found no room would have an unknown outcome.
@@ -114,14 +205,12 @@ pub(super) fn merge(
     cx: &mut Context<impl Cipher>,
     host: &mut dyn Host,
     scene: &Scene,
-    entries: &mut Vec<Entry>,
-    queue: &mut Vec<Entry>,
+    entries: &mut Entries,
 ) -> Merged {
     let now = cx.now.steady;
-    entries.retain(|entry| cx.jobs.has_time(entry.job, now));
+    entries.retain_merged(|entry| cx.jobs.has_time(entry.job, now));
     let (mut found, mut result, mut copied) = (scene.found.clone(), Merged::Keep, 0);
-    let mut end = entries.len();
-    for (place, entry) in entries.iter_mut().enumerate() {
+    for (place, entry) in entries.merged_mut().iter_mut().enumerate() {
         let Some(write) = &mut entry.write else {
             result = if entry.must_write { Merged::Repeat } else { result };
             continue;
@@ -142,16 +231,16 @@ pub(super) fn merge(
             times: *times,
             is_full: shortage.is_some(),
         };
-        let decision = if copied < COPY_BYTES {
-            write.decide(host, cx.jobs.token(entry.job), &turn)
-        } else {
-            Decision::Later
-        };
-        entry.found = found.clone();
+        let token = cx.jobs.token(entry.job).expect("a write has a caller");
+        let decision =
+            if copied < COPY_BYTES { write.decide(host, token, &turn) } else { Decision::Later };
+        if write.function.is_some() {
+            entry.found = found.clone();
+        }
         copied += found.bytes().map_or(0, <[u8]>::len);
         match decision {
             Decision::Later if place > 0 => {
-                end = place;
+                entries.unmerge(place);
                 break;
             }
             Decision::Keep | Decision::Later => {}
@@ -180,7 +269,6 @@ pub(super) fn merge(
             },
         }
     }
-    queue.splice(..0, entries.drain(end..).map(|entry| Entry { found: Found::Unread, ..entry }));
     result
 }
 

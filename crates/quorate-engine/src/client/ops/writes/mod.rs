@@ -5,6 +5,7 @@
 //!
 //! | Part | Its job |
 //! |---|---|
+//! | `rows` | The slab that holds them |
 //! | `admission` | When a key's operations may begin, and the column that they begin in |
 //! | `call`, `patience`, `repeats` | The rounds of one call |
 //! | `merge` | Running the operations' functions |
@@ -17,29 +18,61 @@ mod kept;
 mod merge;
 mod patience;
 mod repeats;
+mod rows;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
+
+use smallvec::SmallVec;
 
 use admission::Admission;
 use call::{Call, Need};
 pub use doubts::Doubts;
 pub(crate) use kept::KeptPromises;
-use merge::{Entry, Merged, Scene};
+use merge::{Entries, Entry, Hold, Merged, Scene};
+pub(crate) use rows::{RowId, Rows};
 
 use super::plaintexts::placeholder;
 use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, Jobs, News};
 use crate::client::policy::bandwidth::LARGE;
-use crate::client::{Cause, Cipher, Found, Host, Replacement};
-use quorate_protocol::certificate::{AttachedMap, Certificate};
+use crate::client::{Cause, Cipher, Client, Found, Host, Replacement, Saved, Times};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::messages::{Shown, Tell};
+use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::{Goal, KeptPromise, Outcome, Parent, Purpose, Read};
-use quorate_protocol::time::Micros;
-use quorate_protocol::wire::{Refusal, RequestId};
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::wire::{Refusal, RequestId, Shortage};
+
+/// So many rows are prefetched together, and have their writes sealed together.
+pub(crate) const STRIDE: usize = 16;
+/// How often a call goes over what a member says beyond its share.
+const CHATTER_PAUSE: Micros = 2 * MILLISECOND;
+
+/// What a group's members have said, as it concerns the calls that began at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlook {
+    of: (GroupId, Micros),
+    shortage: Option<Shortage>,
+    suspects_shortage: bool,
+    times: Option<Times>,
+}
+
+impl<C: Cipher> Context<C> {
+    fn outlook(&mut self, group: GroupId, began: Now) -> Outlook {
+        let of = (group, began.steady);
+        let outlook = self.outlook.filter(|it| it.of == of).unwrap_or_else(|| Outlook {
+            of,
+            shortage: self.shortage(group, 0),
+            suspects_shortage: self.suspects_shortage(group),
+            times: self.agreed_times(group, began),
+        });
+        *self.outlook.insert(outlook)
+    }
+}
 
 /// A call, and what its operations have made of its offers.
 struct Running {
@@ -55,7 +88,7 @@ struct Running {
     timed: Option<JobId>,
     has_read_clocks: bool,
     /// Present while a function has no answer.
-    held_since: Option<Micros>,
+    hold: Option<Hold>,
 }
 
 impl Running {
@@ -66,22 +99,107 @@ impl Running {
     }
 }
 
+/// How a row's next call begins.
+#[derive(PartialEq, Eq)]
+enum Next {
+    Unplanned,
+    /// In its group's next column.
+    Column,
+    /// Under a kept promise, when its group's next batch is signed.
+    Postponed,
+    /// Under that promise, now.
+    Due,
+}
+
+/// Where a row has stopped.
+enum Stop {
+    Waiting,
+    /// Its functions have made this, which must be sealed and [written](Writes::write).
+    Drafted(Replacement),
+    /// Its key needs its place no longer.
+    Ended,
+}
+
+/// A key's row.
 pub(crate) struct Writes {
     id: Id,
+    pub(crate) row: RowId,
     admission: Admission,
-    queue: Vec<Entry>,
-    /// The operations of the running call.
-    merged: Vec<Entry>,
+    entries: Entries,
+    /// When the last of those came.
+    last_arrival: Now,
     running: Option<Box<Running>>,
-    /// Whether it waits for its group's next column.
-    is_boarding: bool,
+    next: Next,
     has_run: bool,
+    is_stirred: bool,
+}
+
+impl<C: Cipher> Client<C> {
+    /// Has these rows do all that they can without waiting.
+    pub(crate) fn advance_rows(&mut self, rows: &[RowId], host: &mut dyn Host) {
+        self.rows.prefetch(rows.iter().copied());
+        let entries = rows.iter().filter_map(|row| self.rows.get(*row)?.entries.all().first());
+        entries.for_each(|entry| self.cx.jobs.prefetch(entry.job));
+        let mut drafts = SmallVec::<[_; STRIDE]>::new();
+        for &row in rows {
+            let Some(writes) = self.rows.get_mut(row) else { continue };
+            writes.is_stirred = false;
+            match writes.advance(&mut self.cx, host) {
+                Stop::Waiting => {}
+                Stop::Drafted(replacement) => drafts.push((row, replacement)),
+                Stop::Ended => self.end_writes(row),
+            }
+        }
+        self.cx.cipher.expect(drafts.len());
+        for (row, replacement) in drafts {
+            self.rows.get_mut(row).expect("it has a call").write(&mut self.cx, replacement);
+        }
+    }
 }
 
 impl Writes {
-    fn new(id: Id, admission: Admission) -> Self {
-        let (queue, merged, running, is_boarding, has_run) = Default::default();
-        Self { id, admission, queue, merged, running, is_boarding, has_run }
+    fn new(id: Id, row: RowId, admission: Admission) -> Self {
+        let (entries, last_arrival, running, has_run, is_stirred) = Default::default();
+        Self {
+            id,
+            row,
+            admission,
+            entries,
+            last_arrival,
+            running,
+            next: Next::Unplanned,
+            has_run,
+            is_stirred,
+        }
+    }
+
+    fn push(&mut self, entry: Entry, now: Now) {
+        self.entries.push(entry);
+        self.last_arrival = now;
+    }
+
+    /// Has it advance before the client next waits.
+    pub(crate) fn stir(&mut self, cx: &mut Context<impl Cipher>) {
+        if !std::mem::replace(&mut self.is_stirred, true) {
+            cx.stirred.push(self.row);
+        }
+    }
+
+    /// Has it act on what a member has said: at once, or soon if that member repeats itself or says too much.
+    pub(crate) fn stir_by(&mut self, cx: &mut Context<impl Cipher>, place: usize, is_news: bool) {
+        if is_news && self.call().is_some_and(|call| call.admit_tell(place)) {
+            self.stir(cx);
+        } else {
+            cx.alarms.insert(((cx.now.steady + 1).next_multiple_of(CHATTER_PAUSE), self.row));
+        }
+    }
+
+    /// Its group's next batch is about to be signed.
+    pub(crate) fn fall_due(&mut self, cx: &mut Context<impl Cipher>) {
+        if self.next == Next::Postponed {
+            self.next = Next::Due;
+        }
+        self.stir(cx);
     }
 
     fn call(&mut self) -> Option<&mut Call> {
@@ -104,11 +222,6 @@ impl Writes {
         self.call().is_none_or(|call| call.is_news(place, tell))
     }
 
-    /// See [`Round::admit_tell`].
-    pub(crate) fn admit_tell(&mut self, place: usize) -> bool {
-        self.call().is_some_and(|call| call.admit_tell(place))
-    }
-
     pub(crate) fn lighten(&mut self, place: usize) -> bool {
         self.call().is_some_and(|call| call.lighten(place))
     }
@@ -117,8 +230,10 @@ impl Writes {
         self.call().into_iter().for_each(|call| call.discard(place));
     }
 
+    /// Drops its promises, for a new map or era.
     pub(crate) fn restart(&mut self, cx: &mut Context<impl Cipher>) {
         self.call().into_iter().for_each(|call| call.restart(cx));
+        self.stir(cx);
     }
 
     pub(crate) fn join_batch(
@@ -165,6 +280,7 @@ impl Writes {
     }
 
     pub(crate) fn hear_news(&mut self, cx: &mut Context<impl Cipher>, job: JobId, news: News) {
+        self.stir(cx);
         let Some(running) = self.running.as_mut().filter(|it| it.call.job == job) else { return };
         let News::Clocks(result) = news else { return running.call.hear_news(cx, news) };
         running.has_read_clocks = true;
@@ -173,88 +289,103 @@ impl Writes {
         }
     }
 
-    /// Begins a call for the first operations that wait. Gets share none with writes, since they report
-    /// the rank of the write that decides them.
+    /// Begins a call for the first operations that wait.
     fn begin(&mut self, cx: &mut Context<impl Cipher>, kept: Option<KeptPromise>) -> &mut Call {
-        let is_get = self.queue[0].write.is_none();
-        let alike = self.queue.iter().take_while(|entry| entry.write.is_none() == is_get).count();
-        let rest = self.queue.split_off(alike);
-        self.merged = std::mem::replace(&mut self.queue, rest);
-        let writes = || self.merged.iter().filter_map(|entry| entry.write.as_ref());
+        self.entries.merge_first();
+        let is_get = self.entries.merged()[0].write.is_none();
+        let writes = || self.entries.merged().iter().filter_map(|entry| entry.write.as_ref());
         // In a namespace that is short of room, an overwrite must know the size of what it replaces.
         let is_blind = !is_get
             && writes().all(|write| write.goal == Goal::Overwrite)
-            && cx.shortage(cx.group_of(&self.id), 0).is_none();
-        let mut call =
-            Call::new(cx, self.id, if is_blind { Goal::Overwrite } else { Goal::Update }, kept);
+            && cx.outlook(cx.group_of(&self.id), cx.now).shortage.is_none();
+        let goal = if is_blind { Goal::Overwrite } else { Goal::Update };
+        let (staked, clearing, read, timed, has_read_clocks, hold) = Default::default();
+        let call = Call::new(cx, (self.id, self.row), goal, kept);
+        let running =
+            Box::new(Running { call, staked, clearing, read, timed, has_read_clocks, hold });
+        let call = &mut self.running.insert(running).call;
         (call.is_urgent, call.above) =
             (is_get, writes().map(|it| it.above).max().unwrap_or_default());
         call.turn = writes().filter_map(|it| it.turn).max();
-        let (staked, clearing, read, timed, has_read_clocks, held_since) = Default::default();
         self.has_run = true;
-        &mut self
-            .running
-            .insert(
-                Running { call, staked, clearing, read, timed, has_read_clocks, held_since }.into(),
-            )
-            .call
+        call
     }
 
-    /// Begins a call that needs no prepare, if a promise allows it.
-    fn begin_under(&mut self, cx: &mut Context<impl Cipher>, promise: KeptPromise) {
+    /// Whether a promise allows a call that needs no prepare.
+    fn may_use(&self, cx: &Context<impl Cipher>, promise: &KeptPromise) -> bool {
         let ballot = promise.write().header().ballot;
         let allows = |entry: &Entry| {
             entry.write.as_ref().is_some_and(|it| it.above <= ballot && it.turn.is_none())
         };
-        if kept::is_fresh(&promise, cx.last_ballot()) && self.queue.iter().all(allows) {
-            self.begin(cx, Some(promise));
-        }
+        kept::is_fresh(ballot, cx.last_ballot()) && self.entries.queued().iter().all(allows)
     }
 
-    /// Does all that it can without waiting. Returns false once the key needs its place no longer.
-    pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>, host: &mut dyn Host) -> bool {
+    /// Begins its next call, or has that wait for its batch. Returns where it stops, unless it goes on.
+    fn plan(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        promise: Option<KeptPromise>,
+    ) -> Option<Stop> {
+        if self.admission == Admission::Waiting
+            || matches!(self.next, Next::Column | Next::Postponed)
+        {
+            return Some(Stop::Waiting);
+        }
+        let is_due = std::mem::replace(&mut self.next, Next::Unplanned) == Next::Due;
+        self.entries.retain(|entry| cx.jobs.is_open(entry.job));
+        if self.entries.all().is_empty() || self.must_be_readmitted(cx) {
+            return Some(Stop::Ended);
+        }
+        let is_prompt = self.entries.all()[0].write.as_ref().is_some_and(|it| it.is_prompt);
+        let promise = promise.or_else(|| cx.kept.take(&self.id));
+        match promise.filter(|promise| self.may_use(cx, promise)) {
+            Some(promise) if is_prompt && !is_due && cx.pacing.is_on() => {
+                cx.kept.keep(self.id, promise, cx.last_ballot());
+                cx.postpone(cx.group_of(&self.id), self.row);
+                self.next = Next::Postponed;
+            }
+            // The clocks that were read after its last operation came will do for all.
+            Some(promise) if is_due => self.begin(cx, Some(promise)).began = self.last_arrival,
+            Some(promise) => _ = self.begin(cx, Some(promise)),
+            None => self.board(cx),
+        }
+        None
+    }
+
+    /// Does all that it can without waiting.
+    fn advance(&mut self, cx: &mut Context<impl Cipher>, host: &mut dyn Host) -> Stop {
         let mut promise = None;
         loop {
             let Some(running) = &mut self.running else {
-                if self.admission == Admission::Waiting || self.is_boarding {
-                    return true;
+                match self.plan(cx, promise.take()) {
+                    Some(stop) => return stop,
+                    None => continue,
                 }
-                self.queue.retain(|entry| cx.jobs.is_open(entry.job));
-                if self.queue.is_empty() || self.must_be_readmitted(cx) {
-                    return false;
-                }
-                match promise.take().or_else(|| cx.kept.take(&self.id)) {
-                    Some(promise) => self.begin_under(cx, promise),
-                    None => self.board(cx),
-                }
-                continue;
             };
+            let merged = self.entries.merged();
             if running.call.is_queued() {
-                let left = self.merged.iter().filter(|entry| entry.is_left());
+                let left = merged.iter().filter(|entry| entry.is_left());
                 left.for_each(|entry| cx.jobs.fail(entry.job, Cause::Locked));
             }
-            if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) {
+            if !merged.iter().any(|entry| cx.jobs.is_open(entry.job)) {
                 self.end(cx);
-                self.merged.clear();
+                self.entries.take_merged().for_each(drop);
                 continue;
             }
             let deadlines =
-                |jobs: &Jobs| self.merged.iter().filter_map(|it| jobs.deadline(it.job)).min();
+                |jobs: &Jobs| merged.iter().filter_map(|it| jobs.deadline(it.job)).min();
             let need = running.call.advance(cx, |jobs| deadlines(jobs).unwrap_or(0));
             if std::mem::take(&mut running.call.has_advanced) {
-                self.merged
-                    .iter()
-                    .chain(&self.queue)
-                    .for_each(|it| cx.jobs.renew(it.job, cx.now.steady));
+                self.entries.all().iter().for_each(|it| cx.jobs.renew(it.job, cx.now.steady));
             }
             if !running.call.is_in_doubt() && running.staked.take().is_some() {
-                self.merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
+                merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
             }
             match need {
-                Need::Nothing => return true,
+                Need::Nothing => return Stop::Waiting,
                 Need::Answer => match self.answer(cx, host) {
-                    Ok(true) => {}
-                    Ok(false) => return true,
+                    Ok(None) => {}
+                    Ok(Some(stop)) => return stop,
                     Err(cause) => self.fail(cx, &cause),
                 },
                 Need::Ended(outcome, kept) => promise = self.finish(cx, outcome, kept),
@@ -263,18 +394,20 @@ impl Writes {
         }
     }
 
-    /// Answers the call's offer. Returns false if it must wait.
+    /// Answers the call's offer. Returns where it stops, unless it goes on.
     fn answer(
         &mut self,
         cx: &mut Context<impl Cipher>,
         host: &mut dyn Host,
-    ) -> Result<bool, Cause> {
+    ) -> Result<Option<Stop>, Cause> {
         let running = self.running.as_mut().expect("a call has made an offer");
         if running.timed.is_some() {
-            return Ok(false);
+            return Ok(Some(Stop::Waiting));
         }
         let Call { group, goal, began, .. } = running.call;
-        let mut scene = Scene::new(cx, running.call.offer.clone().expect("an offer stands"))?;
+        let held_until = running.hold.as_ref().map(|it| it.until);
+        let parent = running.call.offer.clone().expect("an offer stands");
+        let mut scene = Scene::new(cx, parent, running.hold.as_ref())?;
         // No function runs while an earlier result of it may take effect, so only its last call counts.
         // Nor is that result signed again, since its operation may have been answered, and must not overtake a later one.
         running.clearing = None;
@@ -284,33 +417,33 @@ impl Writes {
             }
             running.clearing = Some(bytes);
             self.repeat(cx);
-            return Ok(true);
+            return Ok(None);
         }
-        scene.shortage =
-            cx.shortage(group, 0).map(|it| (it.left, Cause::NoRoom { group, why: it.why }));
+        let outlook = cx.outlook(group, began);
+        scene.shortage = outlook.shortage.map(|it| (it.left, Cause::NoRoom { group, why: it.why }));
         // A member says that it has room again just before it answers a prepare.
         let is_unsure = match scene.shortage {
             Some(_) => cx.shortage(group, began.steady).is_none(),
-            None => scene.parent.ballot.is_prepared() && cx.suspects_shortage(group),
+            None => scene.parent.ballot.is_prepared() && outlook.suspects_shortage,
         };
         if is_unsure {
             let until = began.steady + 2 * cx.grace(group);
             if !scene.parent.ballot.is_prepared() {
                 self.begin_again(cx);
-                return Ok(true);
+                return Ok(None);
             } else if cx.now.steady < until {
                 let next = until.min(cx.now.steady + cx.hedge(group));
-                cx.alarms.insert((next, self.id));
-                return Ok(false);
+                cx.alarms.insert((next, self.row));
+                return Ok(Some(Stop::Waiting));
             }
         }
         if scene.shortage.is_some() && scene.found == Found::Unread {
             self.begin_again(cx);
-            return Ok(true);
+            return Ok(None);
         }
         scene.times = match running.has_read_clocks {
             true => cx.times(group, began).and_then(Result::ok),
-            false => cx.agreed_times(group, began),
+            false => outlook.times,
         };
         if let Some(Parent { write, watermark, missing_under, .. }) =
             running.call.offer.as_ref().filter(|_| running.call.is_urgent).cloned()
@@ -318,14 +451,16 @@ impl Writes {
             let write = write.map(Arc::unwrap_or_clone);
             running.read = Some(Read { write, watermark, missing_under }.into());
         }
-        scene.held_since = running.held_since.take().unwrap_or(scene.held_since);
-        match merge::merge(cx, host, &scene, &mut self.merged, &mut self.queue) {
-            Merged::Keep if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) => {}
+        running.hold = None;
+        match merge::merge(cx, host, &scene, &mut self.entries) {
+            Merged::Keep
+                if !self.entries.merged().iter().any(|entry| cx.jobs.is_open(entry.job)) => {}
             Merged::Keep if scene.parent.is_settled && !running.has_doubt(cx, &self.id) => {
                 self.succeed(cx, None, false)
             }
             Merged::Keep | Merged::Repeat if scene.found == Found::Unread => {
-                let writes = self.merged.iter_mut().filter_map(|entry| entry.write.as_mut());
+                let writes =
+                    self.entries.merged_mut().iter_mut().filter_map(|entry| entry.write.as_mut());
                 writes.for_each(|write| write.goal = Goal::Update);
                 self.begin_again(cx);
             }
@@ -338,20 +473,20 @@ impl Writes {
                     Some((0, _)) => cx.outbox.essential.insert(self.id),
                     _ => cx.outbox.essential.remove(&self.id),
                 };
-                self.write(cx, replacement);
+                return Ok(Some(Stop::Drafted(replacement)));
             }
             Merged::Pending(until) => {
-                running.held_since = Some(scene.held_since);
-                cx.alarms.insert((until, self.id));
-                return Ok(false);
+                running.hold = Some(scene.hold(until));
+                cx.holds.extend((held_until != Some(until)).then_some(Reverse((until, self.row))));
+                return Ok(Some(Stop::Waiting));
             }
             Merged::NeedsTimes(job) => {
                 running.timed = Some(job);
                 cx.clock_jobs.push((running.call.job, self.id));
-                return Ok(false);
+                return Ok(Some(Stop::Waiting));
             }
         }
-        Ok(true)
+        Ok(None)
     }
 
     fn write(&mut self, cx: &mut Context<impl Cipher>, replacement: Replacement) {
@@ -360,9 +495,13 @@ impl Writes {
         let draft = cx.seal(self.id, parent.ballot, &replacement);
         running.call.write(cx, draft, replacement.purpose);
         if replacement.purpose == Purpose::Effect {
-            let effects = self.merged.iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
+            let effects =
+                self.entries.merged().iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
             effects.for_each(|entry| cx.jobs.set_may_apply(entry.job, true));
             running.staked = Some(replacement.plaintext.len());
+        }
+        if running.call.round().is_some() {
+            self.stir(cx);
         }
     }
 
@@ -383,15 +522,15 @@ impl Writes {
     /// Ends a call none of whose writes can take effect, and leaves its operations to the next.
     fn begin_again(&mut self, cx: &mut Context<impl Cipher>) {
         self.end(cx);
-        self.merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
-        self.queue.splice(..0, self.merged.drain(..));
+        self.entries.merged().iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
+        self.entries.unmerge(0);
         self.has_run = false;
     }
 
     fn fail(&mut self, cx: &mut Context<impl Cipher>, cause: &Cause) {
         self.note_doubt(cx);
         self.end(cx);
-        self.merged.drain(..).for_each(|entry| cx.jobs.fail(entry.job, cause.clone()));
+        self.entries.take_merged().for_each(|entry| cx.jobs.fail(entry.job, cause.clone()));
     }
 
     /// Acts on a call's outcome. Returns the promise for the operations that wait, if any.
@@ -401,7 +540,8 @@ impl Writes {
         outcome: Outcome,
         mut promise: Option<KeptPromise>,
     ) -> Option<KeptPromise> {
-        let keeps = self.merged.iter().flat_map(|entry| &entry.write).any(|it| it.keeps_promise);
+        let keeps =
+            self.entries.merged().iter().flat_map(|entry| &entry.write).any(|it| it.keeps_promise);
         if let Some(promise) = promise.take_if(|_| keeps) {
             cx.kept.keep(self.id, promise, cx.last_ballot());
         }
@@ -428,18 +568,18 @@ impl Writes {
     fn succeed(
         &mut self,
         cx: &mut Context<impl Cipher>,
-        mut certificate: Option<Box<Certificate>>,
+        mut certificate: Option<Saved>,
         is_absorbed: bool,
     ) {
         let running = self.end(cx);
         if let Some(read) = &running.read {
             let times = cx.read_times(running.call.group, running.call.began);
-            let readers = Vec::from_iter(self.merged.drain(..).map(|entry| entry.job));
+            let readers = Vec::from_iter(self.entries.take_merged().map(|entry| entry.job));
             return cx.end_read(&readers, self.id, (read, certificate.map(|it| it.rank())), times);
         }
-        certificate.iter_mut().for_each(|it| it.map = AttachedMap(Some(cx.links.map.clone())));
-        let certificates = std::iter::repeat_n(certificate, self.merged.len());
-        for (entry, certificate) in self.merged.drain(..).zip(certificates) {
+        certificate.iter_mut().for_each(|it| it.attach(&cx.links.map));
+        let certificates = std::iter::repeat_n(certificate, self.entries.merged().len());
+        for (entry, certificate) in self.entries.take_merged().zip(certificates) {
             cx.jobs.succeed(entry.job, entry.success(certificate, is_absorbed));
         }
     }

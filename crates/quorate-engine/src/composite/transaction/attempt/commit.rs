@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::pin::pin;
-use std::rc::Rc;
 
 use futures_util::future::{Either, join_all, select};
 
@@ -24,8 +23,8 @@ use crate::transactions::resolve::Resolution;
 use crate::transactions::status::{AttemptId, StatusCopy};
 use crate::transactions::version::{Body, MAX_UNLOCKED, Premise, Premises};
 use crate::transactions::writes;
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::record::Id;
+use quorate_protocol::register;
 use quorate_protocol::register::{Goal, Purpose};
 
 fn blame(key: Id) -> impl Fn(Error) -> Halt {
@@ -55,7 +54,7 @@ impl Owner {
         &mut self,
         id: AttemptId,
         opened: &StatusCopy,
-    ) -> Result<Rc<Certificate>, Halt> {
+    ) -> Result<register::Saved, Halt> {
         let (attempt, turns) = self.plan(id, opened);
         let (mut attempt, began) = (RefCell::new(attempt), self.handle.now().steady);
         let was_unloaded = self.handle.with(|it| it.admission.is_unloaded());
@@ -187,7 +186,7 @@ impl Owner {
         attempt: &RefCell<Attempt>,
         key: &Key,
         turn: Option<Turn>,
-    ) -> Result<(Id, Box<Certificate>), Halt> {
+    ) -> Result<(Id, register::Saved), Halt> {
         let (handle, id, name) = (&self.handle, key.id, &key.name[..]);
         let new_turn = || self.turn(id, Keeping::Never);
         let (mut is_offered, mut turn) = (turn.is_some(), turn.unwrap_or_else(new_turn));
@@ -273,7 +272,7 @@ impl Owner {
         self.members.iter().filter(|(_, part)| *part == Part::Writes).map(|(member, _)| member)
     }
 
-    async fn decide(&self, id: AttemptId, attempt: &mut Attempt) -> Result<Rc<Certificate>, Halt> {
+    async fn decide(&self, id: AttemptId, attempt: &mut Attempt) -> Result<register::Saved, Halt> {
         // A caller that has given up has been told that nothing was applied.
         if self.writers().any(|member| !member.commitment.begin(TransactionId::Attempt(id))) {
             return Err(Halt::GivenUp);

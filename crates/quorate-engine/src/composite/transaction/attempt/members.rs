@@ -2,7 +2,6 @@
 //! that claim it.
 
 use std::pin::pin;
-use std::rc::Rc;
 
 use futures_util::future::{Either, select};
 
@@ -13,8 +12,8 @@ use crate::composite::transaction::scheduler::{Claim, Cohort, Ending, Member};
 use crate::composite::transaction::{groups, status};
 use crate::error::Error;
 use crate::transactions::id::TransactionId;
-use quorate_protocol::certificate::Certificate;
 use quorate_protocol::map::GroupId;
+use quorate_protocol::register;
 
 /// After this many failures, a transaction also locks the keys that it only reads.
 const OPTIMISTIC_ATTEMPTS: u32 = 2;
@@ -109,7 +108,7 @@ impl Owner {
     }
 
     /// Answers or defers each member.
-    pub(super) fn report(&mut self, result: &Result<Option<Rc<Certificate>>, Halt>) {
+    pub(super) fn report(&mut self, result: &Result<Option<register::Saved>, Halt>) {
         if let &Err(Halt::Disturbed(key)) = result {
             self.handle.with(|it| it.scheduler.note_contention(key, self.handle.now().steady));
         }
@@ -117,8 +116,9 @@ impl Owner {
             let ending = match (result, part) {
                 (Ok(decision), Part::Writes) => {
                     let intents =
-                        member.locked().filter_map(|id| self.keys[&id].certificate.as_deref());
-                    let all = || intents.chain(decision.as_deref()).cloned().collect();
+                        member.locked().filter_map(|id| self.keys[&id].certificate.as_ref());
+                    let all =
+                        || intents.chain(decision).map(|it| it.clone().certificate()).collect();
                     Ending::Committed(Some(
                         member.terms.wants_certificates.then(all).unwrap_or_default(),
                     ))
