@@ -11,6 +11,7 @@ mod endpoint;
 #[cfg(feature = "http")]
 pub mod http;
 mod limits;
+mod outbox;
 mod poller;
 mod socket;
 mod stream;

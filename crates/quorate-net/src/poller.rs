@@ -21,6 +21,8 @@ const EVENTS: usize = 1024;
 const MOST_FETCHES: usize = 32;
 /// The timer is left alone if it would be no later than this.
 const SLACK: Duration = Duration::from_micros(20);
+/// It is also left alone if it would be early, until it is this near. A needless wake-up costs more than setting it.
+const NEAR: Duration = Duration::from_millis(20);
 
 /// Ends a wait in [`Endpoint::poll`](crate::Endpoint::poll) from another thread. Push to your
 /// queue before waking, and drain it after each poll.
@@ -65,8 +67,14 @@ impl Poller {
         self.poll.registry().register(source, Token(id as usize), both)
     }
 
-    /// Waits until `deadline` at the latest. A timer that is set for an earlier time is left to
-    /// fire, since a busy loop's deadline moves on every turn and setting it is a system call.
+    /// Setting the timer is a system call, and a busy loop's deadline moves on every turn.
+    fn must_set_timer(&self, now: Instant, deadline: Instant) -> bool {
+        self.armed.is_none_or(|armed| {
+            armed > deadline + SLACK || armed + SLACK < deadline && armed < now + NEAR
+        })
+    }
+
+    /// Waits until `deadline` at the latest.
     pub(crate) fn wait(
         &mut self,
         now: Instant,
@@ -76,7 +84,7 @@ impl Poller {
         let mut timeout = None;
         match deadline {
             Some(deadline) if deadline <= now => timeout = Some(Duration::ZERO),
-            Some(deadline) if self.armed.is_none_or(|armed| armed > deadline + SLACK) => {
+            Some(deadline) if self.must_set_timer(now, deadline) => {
                 let once = Itimerspec {
                     it_interval: Timespec::default(),
                     it_value: (deadline - now).try_into().map_err(io::Error::other)?,

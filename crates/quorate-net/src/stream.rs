@@ -1,6 +1,6 @@
 //! Frames over TLS over one non-blocking socket.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,22 +9,19 @@ use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::wire::{self, FrameError, VERSION};
 use rustls::AlertDescription;
 
-use crate::{Traffic, tls};
+use crate::Traffic;
+use crate::outbox::{Outbox, Spares};
+use crate::tls::{self, HEADER, Handshake, Outputs, RECORD, Records, TRAILER};
 
 /// The most that one connection reads in one turn.
 const READ_BUDGET: usize = 256 << 10;
-const SPARE_BUFFERS: usize = 64;
-const SPARE_CAPACITY: usize = 256 << 10;
-pub(crate) const RECORD: usize = 16 << 10;
-/// A TLS 1.3 record's header, content type and tag.
-const RECORD_OVERHEAD: usize = 22;
 /// Room is made for the rest of a frame, but for at most this many times what has come of it.
 const MAX_RESERVE: usize = 16;
 /// The most that a peer may send to finish a handshake. Each side's takes under 600 bytes, but
 /// rustls would keep 64 KiB of an unfinished one.
 const MAX_HANDSHAKE: usize = 4 << 10;
-/// The most that it may send afterwards without finishing a record of plaintext.
-const MAX_UNDECRYPTED: usize = RECORD + (1 << 10);
+/// The most that it may send afterwards in a row of whole records that have no plaintext.
+const MAX_FRUITLESS: usize = 1 << 10;
 /// About what rustls keeps for a handshake, with its buffer for input.
 const HANDSHAKE_STATE: usize = 8 << 10;
 
@@ -64,6 +61,7 @@ impl From<rustls::Error> for Failure {
             | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol) => {
                 Self::OtherVersion
             }
+            rustls::Error::AlertReceived(AlertDescription::CloseNotify) => Self::Closed,
             _ if tls::is_wrong_key(&error) => Self::WrongKey,
             _ => Self::Tls(error),
         }
@@ -75,29 +73,35 @@ pub(crate) struct Shared {
     pub(crate) traffic: Traffic,
     ciphertext: Box<[u8]>,
     plaintext: Vec<u8>,
-    spare: Vec<Vec<u8>>,
+    spares: Spares,
 }
 
 impl Shared {
     pub(crate) fn new() -> Self {
-        let ciphertext = vec![0; READ_BUDGET].into();
-        Self { traffic: Traffic::default(), ciphertext, plaintext: Vec::new(), spare: Vec::new() }
+        let ciphertext = vec![0; HEADER + RECORD + TRAILER + READ_BUDGET].into();
+        let (traffic, plaintext, spares) = Default::default();
+        Self { traffic, ciphertext, plaintext, spares }
     }
+}
+
+enum Layer {
+    Handshake(Box<Handshake>),
+    Records(Box<Records>),
+    Failed,
 }
 
 pub(crate) struct Stream {
     socket: TcpStream,
-    tls: rustls::Connection,
+    tls: Layer,
+    /// Ciphertext left over from earlier turns, which is at most a record.
+    undecrypted: Vec<u8>,
+    /// How much has come for the handshake, or afterwards since the last plaintext.
+    fruitless: usize,
     /// Plaintext left over from earlier turns.
     inbox: Vec<u8>,
     /// If `inbox` may hold a whole frame, where that starts.
     undelivered: Option<usize>,
-    /// Frames queued since the last flush.
-    outbox: Vec<u8>,
-    /// Ciphertext that waits inside `tls`.
-    sealed: usize,
-    /// What `tls` has been given since it last yielded plaintext or finished the handshake.
-    undecrypted: usize,
+    outbox: Outbox,
     readable: bool,
     writable: bool,
     /// The socket's end is in sight, and no further event will announce it.
@@ -107,21 +111,23 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub(crate) fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
-        tls.set_buffer_limit(None);
-        Self {
+    pub(crate) fn new(socket: TcpStream, mut handshake: Handshake) -> io::Result<Self> {
+        let (mut outbox, mut inbox) = (Outbox::default(), Vec::new());
+        let outputs = Outputs { ciphertext: outbox.raw(), plaintext: &mut inbox };
+        handshake.advance(&mut Vec::new(), outputs).map_err(io::Error::other)?;
+        Ok(Self {
             socket,
-            tls,
-            inbox: Vec::new(),
+            tls: Layer::Handshake(handshake.into()),
+            undecrypted: Vec::new(),
+            fruitless: 0,
+            inbox,
             undelivered: None,
-            outbox: Vec::new(),
-            sealed: 0,
-            undecrypted: 0,
+            outbox,
             readable: false,
             writable: false,
             hung_up: false,
             broken: None,
-        }
+        })
     }
 
     pub(crate) fn note(&mut self, event: &mio::event::Event) {
@@ -136,33 +142,50 @@ impl Stream {
 
     /// Whether some of a frame has come, and has not been delivered.
     pub(crate) fn is_mid_frame(&self) -> bool {
-        !self.inbox.is_empty() || self.undecrypted > 0
+        !self.inbox.is_empty() || !self.undecrypted.is_empty()
     }
 
     pub(crate) fn can_flush(&self) -> bool {
-        self.writable && (self.tls.wants_write() || !self.outbox.is_empty())
+        self.writable && self.queued() > 0
     }
 
     pub(crate) fn queued(&self) -> usize {
-        self.outbox.len() + self.sealed
+        self.outbox.len()
     }
 
     pub(crate) fn buffered(&self) -> usize {
-        let handshake = if self.tls.is_handshaking() { HANDSHAKE_STATE } else { 0 };
-        self.queued() + self.inbox.capacity() + self.undecrypted + handshake
+        let handshake = if matches!(self.tls, Layer::Handshake(_)) { HANDSHAKE_STATE } else { 0 };
+        self.queued() + self.inbox.capacity() + self.undecrypted.len() + handshake
     }
 
     /// Advances the handshake, and returns the peer's key once it is proved.
     pub(crate) fn handshake(&mut self, shared: &mut Shared) -> Result<Option<PublicKey>, Failure> {
-        shared.plaintext.clear();
-        self.decrypt(shared)?;
-        self.inbox.extend_from_slice(&shared.plaintext);
-        self.undelivered = (!self.inbox.is_empty()).then_some(0);
-        if self.tls.is_handshaking() {
-            return Ok(None);
+        let length = self.read(shared, 0, MAX_HANDSHAKE - self.fruitless)?;
+        let Layer::Handshake(mut handshake) = std::mem::replace(&mut self.tls, Layer::Failed)
+        else {
+            return Err(Failure::Closed);
+        };
+        self.undecrypted.extend_from_slice(&shared.ciphertext[..length]);
+        self.fruitless += length;
+        let outputs = Outputs { ciphertext: self.outbox.raw(), plaintext: &mut self.inbox };
+        if let Err(error) = handshake.advance(&mut self.undecrypted, outputs) {
+            // The alert tells the peer why, if it fits in the socket.
+            _ = self.outbox.write_to(&self.socket, &mut shared.spares);
+            return Err(error.into());
         }
-        tls::check_version(&self.tls)?;
-        Ok(Some(tls::peer_key(&self.tls)?))
+        if !handshake.is_done() {
+            self.tls = Layer::Handshake(handshake);
+            return if self.fruitless < MAX_HANDSHAKE {
+                Ok(None)
+            } else {
+                Err(Failure::LongMessage)
+            };
+        }
+        let (key, records) = handshake.finish()?;
+        (self.tls, self.fruitless) = (Layer::Records(records.into()), 0);
+        self.undecrypted.shrink_to_fit();
+        self.undelivered = (!self.inbox.is_empty()).then_some(0);
+        Ok(Some(key))
     }
 
     /// Delivers up to `budget` frames of at most `limit` bytes, and says how many. It reads the
@@ -203,113 +226,77 @@ impl Stream {
     /// could lose the last replies.
     pub(crate) fn discard(&mut self, shared: &mut Shared) -> Result<(), Failure> {
         (self.inbox, self.undelivered) = (Vec::new(), None);
-        self.read(shared).map(drop)
+        self.read(shared, 0, READ_BUDGET).map(drop)
     }
 
-    fn read(&mut self, shared: &mut Shared) -> Result<usize, Failure> {
+    /// Reads at `most` so many bytes into the shared ciphertext, from `start` on.
+    fn read(&mut self, shared: &mut Shared, start: usize, most: usize) -> Result<usize, Failure> {
         if !self.readable {
             return Ok(0);
         }
-        let length = match self.socket.read(&mut shared.ciphertext) {
+        let length = match self.socket.read(&mut shared.ciphertext[start..start + most]) {
             Ok(0) => return Err(Failure::Closed),
             Ok(length) => length,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error.into()),
         };
         // A short read has drained the socket (epoll(7)), so there is no need to try again.
-        self.readable = length == READ_BUDGET || (self.hung_up && length > 0);
+        self.readable = length == most || (self.hung_up && length > 0);
         shared.traffic.bytes_received += length as u64;
         Ok(length)
     }
 
     /// Adds what has come to the inbox, or if that is empty, to the shared plaintext.
     fn decrypt(&mut self, shared: &mut Shared) -> Result<(), Failure> {
-        let length = self.read(shared)?;
+        let start = self.undecrypted.len();
+        let length @ 1.. = self.read(shared, start, READ_BUDGET)? else { return Ok(()) };
+        let Layer::Records(records) = &mut self.tls else { return Err(Failure::Closed) };
+        shared.ciphertext[..start].copy_from_slice(&self.undecrypted);
         let plaintext = if self.inbox.is_empty() { &mut shared.plaintext } else { &mut self.inbox };
-        let mut ciphertext = &shared.ciphertext[..length];
-        while !ciphertext.is_empty() {
-            let (was_handshaking, had) = (self.tls.is_handshaking(), plaintext.len());
-            match self.tls.read_tls(&mut ciphertext)? {
-                0 => return Err(Failure::Closed),
-                length => self.undecrypted += length,
-            }
-            let state = self.tls.process_new_packets().inspect_err(|_| {
-                // The alert tells the peer why, if it fits in the socket.
-                let _ = self.tls.write_tls(&mut self.socket);
-            })?;
-            self.sealed = state.tls_bytes_to_write();
-            let mut reader = self.tls.reader();
-            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
-                plaintext.extend_from_slice(chunk);
-                let length = chunk.len();
-                reader.consume(length);
-            }
-            let is_handshaking = self.tls.is_handshaking();
-            if plaintext.len() > had || was_handshaking != is_handshaking {
-                self.undecrypted = 0;
-            } else if self.undecrypted
-                >= if is_handshaking { MAX_HANDSHAKE } else { MAX_UNDECRYPTED }
-            {
+        let (mut ciphertext, mut had) = (&shared.ciphertext[..start + length], plaintext.len());
+        while let Some(length) = records.open(ciphertext, plaintext)? {
+            ciphertext = &ciphertext[length..];
+            self.fruitless = if plaintext.len() > had { 0 } else { self.fruitless + length };
+            had = plaintext.len();
+            if self.fruitless >= MAX_FRUITLESS {
                 return Err(Failure::LongMessage);
             }
         }
+        self.undecrypted = ciphertext.to_vec();
         Ok(())
     }
 
+    /// Queues a frame. The handshake must be done.
     pub(crate) fn queue(&mut self, shared: &mut Shared, message: &impl BorshSerialize) {
-        if self.outbox.capacity() == 0 {
-            self.outbox = shared.spare.pop().unwrap_or_default();
-        }
-        let length = borsh::object_length(message).expect("counting can't fail");
-        if length < RECORD {
-            return wire::write_frame(&mut self.outbox, message);
-        }
-        let frame = (length as u32, message);
-        if let Err(error) = frame.serialize(&mut Direct(self)) {
+        if let Layer::Records(records) = &mut self.tls
+            && let Err(error) = self.outbox.queue((records, &mut shared.spares), message)
+        {
             self.broken = Some(error);
         }
     }
 
-    /// Encrypts the queued bytes, and then `more`.
-    fn seal(&mut self, more: &[u8]) -> io::Result<()> {
-        let parts = [IoSlice::new(&self.outbox), IoSlice::new(more)];
-        let length = self.outbox.len() + more.len();
-        if self.tls.writer().write_vectored(&parts[..1 + usize::from(!more.is_empty())])? < length {
-            return Err(ErrorKind::WriteZero.into());
-        }
-        self.sealed += length + length.div_ceil(RECORD) * RECORD_OVERHEAD;
-        self.outbox.clear();
-        Ok(())
-    }
-
-    /// Encrypts the queued frames together, and writes as much as the socket takes.
+    /// Seals the last record, and writes as much as the socket takes.
     pub(crate) fn flush(&mut self, shared: &mut Shared) -> Result<(), Failure> {
         self.broken.take().map_or(Ok(()), Err)?;
-        if !self.outbox.is_empty() {
-            self.seal(&[])?;
+        if let Layer::Records(records) = &mut self.tls {
+            self.outbox.seal(records)?;
         }
-        let used = std::mem::take(&mut self.outbox);
-        if (1..=SPARE_CAPACITY).contains(&used.capacity()) && shared.spare.len() < SPARE_BUFFERS {
-            shared.spare.push(used);
-        }
-        while self.writable && self.tls.wants_write() {
-            match self.tls.write_tls(&mut self.socket) {
+        while self.can_flush() {
+            match self.outbox.write_to(&self.socket, &mut shared.spares) {
                 Ok(0) => return Err(Failure::Closed),
-                Ok(length) => {
-                    self.sealed = self.sealed.saturating_sub(length);
-                    shared.traffic.bytes_sent += length as u64;
-                }
+                Ok(length) => shared.traffic.bytes_sent += length as u64,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(error) => return Err(error.into()),
             }
         }
+        self.outbox.shrink();
         Ok(())
     }
 
     /// Tells the peer that nothing more will come, if all has been sent. Frames carry their
     /// lengths and a cut session means nothing, so TLS's own closing alert would add nothing.
     pub(crate) fn finish(&mut self) -> Result<(), Failure> {
-        if self.outbox.is_empty() && !self.tls.wants_write() {
+        if self.queued() == 0 {
             self.socket.shutdown(Shutdown::Write)?;
         }
         Ok(())
@@ -324,23 +311,4 @@ fn keep(start: &[u8], limit: usize) -> Vec<u8> {
     let mut kept = Vec::with_capacity(if is_long { room } else { start.len() });
     kept.extend_from_slice(start);
     kept
-}
-
-/// Queues bytes, but encrypts a large value from where it lies.
-struct Direct<'a>(&'a mut Stream);
-
-impl Write for Direct<'_> {
-    #[inline]
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
-    }
-
-    #[inline]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() < RECORD { self.0.outbox.write_all(bytes) } else { self.0.seal(bytes) }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

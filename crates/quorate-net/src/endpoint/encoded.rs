@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use quorate_protocol::formats::batch::Batch;
 use quorate_protocol::wire::{Request, RequestId};
 
-use crate::stream::RECORD;
+use crate::tls::RECORD;
 
 /// A write, and its encoding.
 pub(super) struct EncodedWrite {
@@ -19,7 +19,7 @@ pub(super) struct EncodedWrite {
 
 impl EncodedWrite {
     /// The encoding of `message` if it is a write of short values, which is `last` if that is the same
-    /// one. A long value is encrypted from where it lies, and encoding would only add a copy.
+    /// one. For a long value, encoding would only add a copy.
     pub(super) fn of(message: &Request, last: &mut Option<Self>) -> Option<Self> {
         let Request::Write { request, batch } = message else { return None };
         let same = last.take_if(|last| last.request == *request && Arc::ptr_eq(&last.batch, batch));

@@ -26,7 +26,7 @@ use quorate_protocol::wire::{Reply, Request};
 use crate::Limits;
 use crate::poller::{Poller, Waker};
 use crate::stream::{Failure, Shared, Stream};
-use crate::tls::Tls;
+use crate::tls::{Handshake, Tls};
 use accept::Listener;
 use connection::{Connection, Phase};
 use dial::Dialler;
@@ -316,7 +316,7 @@ impl Endpoint {
     fn add(
         &mut self,
         mut socket: TcpStream,
-        tls: rustls::Connection,
+        tls: Handshake,
         address: SocketAddr,
         node: Option<NodeId>,
     ) -> io::Result<u64> {
@@ -326,7 +326,7 @@ impl Endpoint {
         let address = address.ip();
         let account = node.map(Caller::Peer).map_or(Account::stranger(address), Account::of);
         let connection = Connection {
-            stream: Stream::new(socket, tls),
+            stream: Stream::new(socket, tls)?,
             node,
             address,
             began: Instant::now(),

@@ -1,25 +1,33 @@
 //! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250).
 
+mod handshake;
+mod records;
+
 use std::io;
 use std::sync::Arc;
 
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::wire::VERSION;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{
     CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
 };
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{
+    AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, UnbufferedServerConnection,
+};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
-    DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, ServerConfig, SignatureScheme,
 };
+
+pub(crate) use handshake::{Handshake, Outputs};
+pub(crate) use records::{HEADER, RECORD, Records, TRAILER};
 
 /// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410).
 const PRIVATE_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -61,6 +69,7 @@ impl Tls {
         server.alpn_protocols = vec![protocol.into()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
+        server.enable_secret_extraction = true;
 
         // `dial` replaces this verifier with one that pins the replica's key.
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -71,19 +80,22 @@ impl Tls {
         client.alpn_protocols = vec![protocol.into()];
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
+        client.enable_secret_extraction = true;
         Ok(Self { client, server: Arc::new(server) })
     }
 
-    pub(crate) fn accept(&self) -> io::Result<Connection> {
-        ServerConnection::new(self.server.clone()).map(Into::into).map_err(io::Error::other)
+    pub(crate) fn accept(&self) -> io::Result<Handshake> {
+        let connection = UnbufferedServerConnection::new(self.server.clone());
+        connection.map(Handshake::Accepting).map_err(io::Error::other)
     }
 
     /// A handshake that succeeds only with the holder of `key`.
-    pub(crate) fn dial(&self, key: PublicKey, ip: std::net::IpAddr) -> io::Result<Connection> {
+    pub(crate) fn dial(&self, key: PublicKey, ip: std::net::IpAddr) -> io::Result<Handshake> {
         let mut config = self.client.clone();
         let verifier = Verifier::new(config.crypto_provider(), Some(key));
         config.dangerous().set_certificate_verifier(verifier);
-        ClientConnection::new(Arc::new(config), ip.into()).map(Into::into).map_err(io::Error::other)
+        let connection = UnbufferedClientConnection::new(Arc::new(config), ip.into());
+        connection.map(Handshake::Dialling).map_err(io::Error::other)
     }
 }
 
@@ -101,17 +113,6 @@ pub fn twin_tls(
 ) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>), Error> {
     let Tls { client, server } = Tls::admitting(key, Some(key.public()), protocol)?;
     Ok((client.into(), server))
-}
-
-/// Fails if a finished handshake named no wire version. rustls refuses any but the one that this side offered.
-pub(crate) fn check_version(connection: &Connection) -> Result<(), Error> {
-    connection.alpn_protocol().map(drop).ok_or(Error::NoApplicationProtocol)
-}
-
-/// The key that the peer proved in a finished handshake.
-pub(crate) fn peer_key(connection: &Connection) -> Result<PublicKey, Error> {
-    let shown = connection.peer_certificates().and_then(<[_]>::first);
-    parse_key(shown.ok_or(Error::NoCertificatesPresented)?)
 }
 
 /// Whether a handshake failed because the replica showed another key than the one pinned.
@@ -214,6 +215,8 @@ impl ClientCertVerifier for Verifier {
 
 #[cfg(test)]
 mod tests {
+    use rustls::{ClientConnection, Connection, ServerConnection};
+
     use super::*;
 
     /// Whether a handshake between these two ends completes on both.
