@@ -55,6 +55,12 @@ struct Arguments {
     /// Rounds of overwrites. Each writes half as many random keys as there are
     #[arg(long, default_value_t = 4)]
     rounds: u64,
+    /// The exponent of the overwrites' Zipf distribution, below 1
+    #[arg(long, default_value_t = 0.0)]
+    zipf: f64,
+    /// The most records a second. At full speed, compaction has no time to rest
+    #[arg(long)]
+    rate: Option<f64>,
     /// Garbage that the log may keep on a roomy disk, in percent
     #[arg(long, default_value_t = Options::default().slack_percent)]
     slack: u32,
@@ -172,6 +178,10 @@ fn write(
             writer.commit(&commit, || Ok(()))?;
             committing += cpu(ClockId::ThreadCPUTime) - before;
             waits.push(start.elapsed());
+            let due = arguments
+                .rate
+                .map_or(0.0, |rate| waits.len() as f64 * arguments.commit as f64 / rate);
+            thread::sleep(Duration::from_secs_f64(due).saturating_sub(started.elapsed()));
             if sampled.elapsed() > Duration::from_millis(250) {
                 (peak, sampled) = (peak.max(disk_bytes(&arguments.dir)), Instant::now());
             }
@@ -269,6 +279,14 @@ fn read(arguments: &Arguments, reader: &Reader) -> Result<()> {
     Ok(())
 }
 
+/// One of so many `keys`. The popular ones are spread among the others.
+fn zipf(keys: u64, exponent: f64) -> u64 {
+    let power = 1.0 - exponent;
+    let rank =
+        (rand::random::<f64>() * ((keys as f64 + 1.0).powf(power) - 1.0) + 1.0).powf(1.0 / power);
+    (rank as u64 - 1) * 1_000_000_007 % keys
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let (dir, keys) = (&arguments.dir, arguments.keys);
@@ -288,8 +306,9 @@ fn main() -> Result<()> {
     println!("{}", memory(&reader)?);
     for _ in 0..arguments.rounds {
         write("overwrite", (&arguments, &mut writer), keys / 2, |_, size| {
-            let picked = rand::seq::index::sample(&mut rand::rng(), keys as usize, size as usize);
-            picked.iter().map(|number| number as u64).collect()
+            let mut picked = std::collections::HashSet::new();
+            let draws = std::iter::repeat_with(|| zipf(keys, arguments.zipf));
+            draws.filter(|number| picked.insert(*number)).take(size as usize).collect()
         })?;
     }
     read(&arguments, &reader)?;

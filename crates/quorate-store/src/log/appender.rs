@@ -35,6 +35,8 @@ const MAX_SEGMENT_RECORDS: usize = 1 << 18;
 /// which later reads find with fewer cache misses.
 const GROWTH: u64 = 256 << 10;
 const PAGE: u64 = 4096;
+/// About what a record takes besides its ciphertext.
+const FRAMING: usize = 256;
 /// A larger buffer is freed after use.
 pub const MAX_IDLE_BUFFER: usize = 16 << 20;
 
@@ -350,6 +352,7 @@ impl Appender {
         let meta = Meta { notes: (&commit.notes).into(), rules, marks, ..Meta::default() };
         let mut frame = std::mem::take(&mut self.frame);
         frame.begin(&meta);
+        frame.bytes.reserve(writes.iter().map(|write| write.ciphertext().len() + FRAMING).sum());
         writes.iter().for_each(|write| frame.push(&write.stored()));
         let appended = self.append(claim, &meta, &mut frame, on_durable);
         if frame.bytes.capacity() <= MAX_IDLE_BUFFER {

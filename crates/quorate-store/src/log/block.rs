@@ -94,6 +94,12 @@ impl Header {
 fn seal(part: &mut [u8], index: u8, step_bytes: u8) {
     let header = Header { length: part.len() - PREFIX, index, step_bytes };
     part[4..PREFIX].copy_from_slice(&header.encode());
+    add_checksum(part);
+}
+
+/// Fills in the checksum of a whole `part` that has its header.
+#[inline]
+fn add_checksum(part: &mut [u8]) {
     let sum = crc32fast::hash(&part[4..]);
     part[..4].copy_from_slice(&sum.to_le_bytes());
 }
@@ -216,6 +222,8 @@ impl Encoder {
         }
 
         let (start, mut front) = (out.len(), [0; PREFIX + FIXED]);
+        let length = FIXED + self.rest.len() + ciphertext.len();
+        front[4..8].copy_from_slice(&Header { length, index: self.values, step_bytes }.encode());
         front[8..24].copy_from_slice(&key.id.0);
         front[24..28].copy_from_slice(&ballot.era.0.to_le_bytes());
         front[28..36].copy_from_slice(&ballot.counter.to_le_bytes());
@@ -223,7 +231,6 @@ impl Encoder {
         out.extend_from_slice(&front);
         out.extend_from_slice(&self.rest);
         out.extend_from_slice(ciphertext);
-        seal(&mut out[start..], self.values, step_bytes);
         self.parts.push(start as u32);
         self.values += 1;
         start as u32
@@ -231,8 +238,13 @@ impl Encoder {
 
     /// Ends the open block, if there is one.
     pub fn close(&mut self, out: &mut Vec<u8>) {
-        if std::mem::take(&mut self.values) > 0 {
-            let start = out.len();
+        if let values @ 1.. = std::mem::take(&mut self.values) {
+            // A checksum of bytes that have only just been copied would wait for the copy.
+            let (start, mut end) = (out.len(), out.len());
+            for &at in self.parts.iter().rev().take(values.into()) {
+                add_checksum(&mut out[at as usize..end]);
+                end = at as usize;
+            }
             out.extend_from_slice(&[0; PREFIX]);
             let values = u16::try_from(start - self.start).unwrap_or(u16::MAX);
             out.extend_from_slice(&values.to_le_bytes());

@@ -3,11 +3,10 @@
 //! It ends each frame that has records. It holds the exclusive or of their [rows](Row), and a checksum of those
 //! rows and the frame's other contents. So nothing in a bad part has to be believed.
 
-use quorate_protocol::formats::ballot::Form;
 use quorate_protocol::record::Height;
 
 use super::summary::{Entry, WIDE_ENTRY};
-use super::{append, block, checksum};
+use super::{block, checksum};
 
 /// All that a summary takes from a record.
 pub type Row = (Entry, Height);
@@ -20,15 +19,20 @@ fn encoded(rows: impl IntoIterator<Item = Row>) -> Vec<u8> {
     let rows = rows.into_iter();
     let mut bytes = Vec::with_capacity(rows.size_hint().0 * ROW);
     for (entry, Height { generation, counter }) in rows {
-        entry.encode(&mut bytes, Form::Write);
-        append(&mut bytes, &(generation, counter));
+        let mut row = [0; ROW];
+        row[..WIDE_ENTRY].copy_from_slice(&entry.encode());
+        row[WIDE_ENTRY..][..4].copy_from_slice(&generation.to_le_bytes());
+        row[WIDE_ENTRY + 4..].copy_from_slice(&counter.to_le_bytes());
+        bytes.extend_from_slice(&row);
     }
     bytes
 }
 
-fn xor(first: [u8; ROW], rows: &[u8]) -> [u8; ROW] {
-    let rows = rows.as_chunks::<ROW>().0.iter();
-    rows.fold(first, |sum, row| std::array::from_fn(|at| sum[at] ^ row[at]))
+fn xor(mut sum: [u8; ROW], rows: &[u8]) -> [u8; ROW] {
+    for row in rows.as_chunks::<ROW>().0 {
+        (0..ROW).for_each(|at| sum[at] ^= row[at]);
+    }
+    sum
 }
 
 /// The parity of a frame that has these contents. `seed` is that of its own offset.

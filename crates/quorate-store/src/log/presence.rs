@@ -12,7 +12,9 @@ use crate::background::Background;
 use crate::directory::Directory;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
-const BETWEEN_FILES: Duration = Duration::from_millis(1);
+/// It looks for this many files each time that it wakes.
+const FILES_AT_ONCE: usize = 64;
+const BETWEEN_FILES: Duration = Duration::from_millis(FILES_AT_ONCE as u64);
 
 /// Fails if a later open could not find what has been appended to the `active` segment, or if any file
 /// is known to be missing.
@@ -46,8 +48,10 @@ pub(super) fn spawn(log: Arc<Log>) -> io::Result<Background> {
                 }
             });
             let segments = Vec::from_iter(state.segments.read().order.iter().map(Arc::downgrade));
-            for segment in segments {
-                pacer.sleep(BETWEEN_FILES)?;
+            for (looked, segment) in segments.into_iter().enumerate() {
+                if looked % FILES_AT_ONCE == FILES_AT_ONCE - 1 {
+                    pacer.sleep(BETWEEN_FILES)?;
+                }
                 if let Some(lost) = segment.upgrade().filter(|it| is_lost(directory, it))
                     && state.segments.read().order.iter().any(|it| it.name == lost.name)
                 {

@@ -28,9 +28,10 @@ use super::{log1, room};
 use crate::directory::Directory;
 use crate::name::{DRAFT, Name, SPARE};
 
-/// Each loading thread holds one segment's summary in three forms, of up to 16 MB each, or rarely
-/// its frames.
-const MAX_THREADS: usize = 6;
+/// Each loading thread holds one segment's summary in three forms, of up to 16 MB each, or rarely its frames.
+/// Beyond a few, a store gets a thread for so many keys, whose index takes ten times that.
+const FEW_THREADS: usize = 6;
+const KEYS_PER_THREAD: usize = 10_000_000;
 /// While one thread waits for the disk, another has work for its core.
 const THREADS_PER_CORE: usize = 2;
 
@@ -105,7 +106,8 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         Ok(())
     };
     let cores = thread::available_parallelism()?.get();
-    let threads = (cores * THREADS_PER_CORE).min(MAX_THREADS).min(order.len());
+    let most = FEW_THREADS.max(ledger.keys as usize / KEYS_PER_THREAD);
+    let threads = (cores * THREADS_PER_CORE).min(most).min(order.len());
     thread::scope(|scope| {
         let loaders: Vec<_> = (0..threads).map(|_| scope.spawn(load)).collect();
         loaders.into_iter().try_for_each(|loader| loader.join().expect("loading doesn't panic"))

@@ -101,18 +101,22 @@ impl Entry {
         &self.key
     }
 
-    pub fn encode(&self, out: &mut Vec<u8>, form: Form) {
+    /// With its outline, or zeros for none. This and the next are written out by hand, since every record pays for them.
+    #[inline]
+    pub fn encode(&self) -> [u8; WIDE_ENTRY] {
         let hole = u32::from(self.is_hole) * HOLE;
         let word = self.generation << GENERATION_SHIFT | hole | self.size.bits();
-        append(out, &(self.key, self.fingerprint, self.offset, word));
-        match self.outline {
-            Some(Outline { era, next_tick, discard }) => append(out, &(era, next_tick, discard)),
-            None if form == Form::Write => out.extend([0; OUTLINE]),
-            None => {}
-        }
+        let [era, next_tick, discard] =
+            self.outline.map_or([0; 3], |it| [it.era.0, it.next_tick.get(), it.discard.0]);
+        let mut bytes = [0; WIDE_ENTRY];
+        bytes[..8].copy_from_slice(&self.key.namespace.0);
+        bytes[8..24].copy_from_slice(&self.key.id.0);
+        bytes[24..48].copy_from_slice(&self.fingerprint.0);
+        let numbers = [self.offset, word, era, next_tick, discard].map(u32::to_le_bytes);
+        bytes[48..].copy_from_slice(numbers.as_flattened());
+        bytes
     }
 
-    /// Written out by hand because start-up decodes one for every record.
     pub fn decode<const WIDTH: usize>(bytes: &[u8; WIDTH]) -> Self {
         fn at<const N: usize>(bytes: &[u8], start: usize) -> [u8; N] {
             *bytes[start..].first_chunk().expect("fields lie within an entry")
@@ -370,7 +374,12 @@ pub fn encode(out: &mut Vec<u8>, seed: u64, entries: &[Entry], form: Form) {
     let first = out.len();
     for chunk in entries.chunks(CHUNK) {
         let start = out.len();
-        chunk.iter().for_each(|entry| entry.encode(out, form));
+        match form {
+            Form::Record => {
+                chunk.iter().for_each(|it| out.extend_from_slice(&it.encode()[..ENTRY]))
+            }
+            Form::Write => chunk.iter().for_each(|it| out.extend_from_slice(&it.encode())),
+        }
         seal(out, start, seed.wrapping_add((start - first) as u64));
     }
 }

@@ -22,15 +22,17 @@ pub struct Plan<'a> {
 impl<'a> Plan<'a> {
     /// The caller must hold the appender until the frame is shown, so that no top moves.
     pub fn new(state: &State, commit: &'a Commit) -> Self {
-        let changes = commit.updates.iter().flat_map(|(namespace, update)| {
-            update.keys.iter().map(|(id, change)| (*namespace, id, change))
-        });
-        let restated =
-            Vec::from_iter(changes.clone().filter_map(|(namespace, &id, change)| match change {
-                Change::State(fingerprint, _) => Some((Key { namespace, id }, *fingerprint)),
-                Change::Top(..) => None,
-            }));
-        let (count, mut stored) = (changes.clone().count(), state.positions(&restated).into_iter());
+        let mut restated = Vec::new();
+        for &(namespace, ref update) in &commit.updates {
+            restated.reserve(update.keys.len());
+            for &(id, ref change) in &update.keys {
+                if let Change::State(fingerprint, _) = change {
+                    restated.push((Key { namespace, id }, *fingerprint));
+                }
+            }
+        }
+        let count: usize = commit.updates.iter().map(|(_, update)| update.keys.len()).sum();
+        let mut stored = state.positions(&restated).into_iter();
 
         // The tops that this commit has changed so far, as indexes of its writes.
         let mut changed = HashMap::<_, Option<u32>, _>::with_capacity_and_hasher(
@@ -40,32 +42,39 @@ impl<'a> Plan<'a> {
         let mut writes = Vec::<&Held>::with_capacity(count - restated.len());
         let (first, mut states) = (state.feed_end(), Vec::with_capacity(count));
         let mut marks = marks::Change::default();
-        for (namespace, id, change) in changes {
-            let (key, next) = (Key { namespace, id: *id }, first + writes.len() as u64);
-            match change {
-                Change::State(fingerprint, new) => {
-                    let stored = stored.next().expect("each has been looked up");
-                    let is_named =
-                        |at: &u32| writes[*at as usize].rank().fingerprint == *fingerprint;
-                    let added = |at: &Option<u32>| Some(first + u64::from(at.filter(is_named)?));
-                    let top = changed.get(&(namespace, id)).map_or(stored, added);
-                    states.extend(top.map(|position| (position, *new)));
-                }
-                Change::Top(write, new) => {
-                    let earlier = changed
-                        .insert((namespace, id), write.as_ref().map(|_| writes.len() as u32));
-                    // A rule for generations can drop a record, and spare the higher write that it replaced.
-                    let may_vanish =
-                        write.as_ref().is_none_or(|it| it.header().ballot.form == Form::Record);
-                    let has_top =
-                        || earlier.map_or_else(|| state.entry(&key).is_some(), |it| it.is_some());
-                    if may_vanish && has_top() {
-                        marks.erasures.push(Erasure { key, before: next });
+        for &(namespace, ref update) in &commit.updates {
+            for &(id, ref change) in &update.keys {
+                let (key, next) = (Key { namespace, id }, first + writes.len() as u64);
+                // Numbers hash in a fraction of the time that bytes take.
+                let name = (u64::from_le_bytes(namespace.0), u128::from_le_bytes(id.0));
+                match change {
+                    Change::State(fingerprint, new) => {
+                        let stored = stored.next().expect("each has been looked up");
+                        let is_named =
+                            |at: &u32| writes[*at as usize].rank().fingerprint == *fingerprint;
+                        let added =
+                            |at: &Option<u32>| Some(first + u64::from(at.filter(is_named)?));
+                        if let Some(position) = changed.get(&name).map_or(stored, added) {
+                            states.push((position, *new));
+                        }
                     }
-                    if let Some(write) = write {
-                        assert_eq!(*write.key(), key, "a write is stored under its own key");
-                        writes.push(write);
-                        states.push((next, *new));
+                    Change::Top(write, new) => {
+                        let earlier =
+                            changed.insert(name, write.as_ref().map(|_| writes.len() as u32));
+                        // A rule for generations can drop a record, and spare the higher write that it replaced.
+                        let may_vanish =
+                            write.as_ref().is_none_or(|it| it.header().ballot.form == Form::Record);
+                        let has_top = || {
+                            earlier.map_or_else(|| state.entry(&key).is_some(), |it| it.is_some())
+                        };
+                        if may_vanish && has_top() {
+                            marks.erasures.push(Erasure { key, before: next });
+                        }
+                        if let Some(write) = write {
+                            assert_eq!(*write.key(), key, "a write is stored under its own key");
+                            writes.push(write);
+                            states.push((next, *new));
+                        }
                     }
                 }
             }
