@@ -7,7 +7,7 @@ use clap::Parser;
 use quorate_lab::{bench, chaos, cluster, crowd, demo, history};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: quorate::Allocator = quorate::Allocator;
 
 /// Attacks, loads and checks Quorate clusters.
 #[derive(Parser)]

@@ -1,10 +1,10 @@
 //! The `quorate` command.
 
-use mimalloc::MiMalloc;
+use quorate::Allocator;
 use quorate_gateway::Metered;
 
 #[global_allocator]
-static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);
+static ALLOCATOR: Metered<Allocator> = Metered(Allocator);
 
 fn main() -> std::process::ExitCode {
     quorate::keep_freed_memory();

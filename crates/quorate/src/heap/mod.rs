@@ -1,7 +1,9 @@
-//! When the allocator gives freed memory back to the kernel.
+//! The allocator, and when it gives freed memory back to the kernel.
 //!
 //! By default mimalloc does so every second, in pieces that break up huge pages, and a busy process then faults
 //! the same pages in again. Keeping them takes no more than the process once had in use. See journal/allocator.md.
+
+mod cache;
 
 use std::ffi::c_long;
 use std::thread;
@@ -9,6 +11,8 @@ use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 use rustix::time::{ClockId, clock_gettime};
+
+pub use cache::Allocator;
 
 /// The numbers of mimalloc 3's options `purge_delay`, in milliseconds, and `minimal_purge_size`, in KiB.
 const PURGE_DELAY: mi_option_t = 15;
