@@ -1,4 +1,4 @@
-# Keeping freed memory
+# The allocator
 
 ## Problem
 
@@ -15,6 +15,21 @@ It does so in pieces of 64 KiB, which also splits the huge pages that it asked f
 
 The first two rows are earlier measurements, made with mimalloc's environment variables, which still override the choice. A thread looks at the process's CPU time every two seconds, since mimalloc purges only when it is called.
 A process never holds more than it once had in use, rounded to huge pages, so no stated bound changes.
+
+## Reusing the last block first
+
+mimalloc's own functions took 6.2% of the replicas' and gateways' time under a light wallet. Nearly half of that was one load, of the next free block's address. mimalloc hands out every free block of a page before it reuses one, so a short-lived allocation always gets cold memory.
+Another quarter was its path for aligned blocks, which the Rust crate takes for every allocation. [jemalloc and glibc](versus-etcd.md) reuse the last block first, and had been slower overall.
+
+So each thread now keeps a stack of freed blocks for each of mimalloc's sizes up to 32 KiB, with 32 KiB in each. Rust gives the size with every free, so both calls are a few instructions.
+
+| Measure | Without | With |
+|---|---|---|
+| The allocator's functions, in that profile | 6.2% | About 1.5% |
+| Twelve seeds of the simulator, both at once on one core | 3.30 s | 3.13 s |
+| Operations a CPU-second, in ten pairs of runs of six loads, both at once on a crowded machine | 1 | 0.93 to 1.18, with a mean of 1.035 |
+
+Some of the misses have only moved to the code that first writes a block. Programs that use the library keep their own allocator, and get none of this.
 
 ## What is left
 
