@@ -20,7 +20,6 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Namespaces have quotas and shares | [quotas](quotas.md), [full-disks](full-disks.md), [full-memory](full-memory.md), [sharing-a-replica](sharing-a-replica.md), [sharing-connections](sharing-connections.md) |
 | Writers that send together share a commit | [gathering](gathering.md) |
 | A busy process keeps its freed memory, and TLS records are not copied | [allocator](allocator.md), [records](records.md) |
-| Namespaces have quotas and shares | [quotas](quotas.md), [full-disks](full-disks.md), [sharing-a-replica](sharing-a-replica.md), [sharing-connections](sharing-connections.md) |
 | Replicas are judged by what they sign and do | [audits-on-tops](audits-on-tops.md), [judging-replicas](judging-replicas.md) |
 | What no design can prevent is in the threat model, and is no known issue | [what-no-design-prevents](what-no-design-prevents.md) |
 | The gateway keeps a connection's commands in order, and guesses nothing | [ordered-pipelines](ordered-pipelines.md), [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md) |
