@@ -14,7 +14,7 @@ use crate::Client;
 const SHORT: usize = 4096;
 const MAX_LANES: usize = 4;
 /// So many operations in a row take one lane, so that they share packets and signatures.
-const RUN: usize = 256;
+pub(crate) const RUN: usize = 256;
 /// A job uses one lane for each so many operations that it has in flight. More would only split its batches.
 const LANE: usize = 2 * RUN;
 

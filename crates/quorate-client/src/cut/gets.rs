@@ -21,16 +21,14 @@ use super::views::{Copy, Row};
 use super::{Patience, Settings, failed, share_before};
 use crate::Client;
 use crate::error::{Error, Reason};
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, RUN};
 use crate::spool::Spool;
 
 /// How long its reads may wait in queues, at first and at most.
 const DELAY: Micros = 3 * MILLISECOND;
 const LONGEST_DELAY: Micros = 192 * MILLISECOND;
-/// How many ids a batch has at most.
-const RUN: usize = 64;
 /// How many batches may end before an earlier one.
-const AHEAD: usize = 2048;
+const AHEAD: usize = 512;
 /// A get that fails for a cause that can pass is tried at least this often.
 const TRIES: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(20);
@@ -118,8 +116,9 @@ impl Gets {
         let mut has_changed = false;
         loop {
             let window = self.at_once();
-            while in_flight + window.min(RUN) <= window && ended.len() < AHEAD {
-                let rows = std::iter::from_fn(|| review.next().transpose()).take(window.min(RUN));
+            let run = window.div_ceil(2).min(RUN);
+            while in_flight + run <= window && ended.len() < AHEAD {
+                let rows = std::iter::from_fn(|| review.next().transpose()).take(run);
                 let rows = rows.collect::<io::Result<Vec<_>>>().map_err(failed)?;
                 if rows.is_empty() {
                     break;
