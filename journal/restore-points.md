@@ -82,10 +82,9 @@ It skipped none. Fifteen of its 43 points were restored. In each, the balances a
 
 ## What is left of the plan
 
-- **Speed.** Nothing was measured on a release build or a quiet machine. The targets are 250,000 keys a second for each group, a restore at 80% of plain puts, and a put's p99 at most half higher at 40,000 writes a second. A step's burst is the likeliest miss, and could be paced over the interval.
-  A restore reads the backup twice and the namespace once besides its puts, and a fresh one need not put conditionally. A kill in its last check repeats that check.
+- **Speed** has [its own entry](speed-of-backups.md). A kill in a restore's last check repeats that check.
 - **Exports** still need a temporary copy. [Listing by slot](listing-by-slot.md#what-is-left) says why.
-- **`changes`** still gives all of a list for each append.
+- **`changes`** gives [only an append's elements](appends-in-the-stream.md) on the command line, and not in the library.
 - **A new data key** still waits for the last rotation, which has no `--shard`. A step stores a key again when a rotation rewrites it.
 - **A new credential** needs a new directory. Each file names its signer, so the format allows a chain to change hands.
 - **The simulator** runs no backup.

@@ -34,9 +34,15 @@ const CURSOR_INTERVAL: Duration = Duration::from_micros(REVIEW_INTERVAL);
 
 type Outlet = Sender<Vec<Item>>;
 
-pub(super) fn run(client: &Client, cursor: Option<Cursor>, mut outlet: Outlet) {
+pub(super) fn run(
+    client: &Client,
+    (cursor, gives_tails): (Option<Cursor>, bool),
+    mut outlet: Outlet,
+) {
     let cursor = begin(client, cursor, &mut outlet);
-    if let Err(error) = cursor.and_then(|it| follow(client, it, &mut outlet, Goal::Stream)) {
+    if let Err(error) =
+        cursor.and_then(|it| follow(client, it, &mut outlet, Goal::Stream { gives_tails }))
+    {
         _ = send(&mut outlet, vec![Err(error)]);
     }
 }
@@ -176,7 +182,9 @@ enum Goal {
     Cursor,
     /// It ends once it has caught up, and does not say so, since a scan has yet to end.
     Turn,
-    Stream,
+    Stream {
+        gives_tails: bool,
+    },
 }
 
 fn follow(
@@ -215,7 +223,8 @@ impl Follower<'_> {
         let mut next_review = Now::read().steady;
         let group = |id: &_| Group::new(next_review, self.client, (map, *id), &self.cursor.ballots);
         let mut groups = Vec::from_iter(map.layout.groups.keys().filter_map(group));
-        let of_group = |_| Gets::new(next_review, self.client, groups.len());
+        let gives_tails = self.goal == Goal::Stream { gives_tails: true };
+        let of_group = |_| Gets::new(next_review, self.client, groups.len(), gives_tails);
         let mut gets = Vec::from_iter(groups.iter().map(of_group));
         let mut endpoint = Endpoint::new(&self.client.access().key)?;
         groups.iter().flat_map(Group::members).for_each(|it| endpoint.connect(it, &map.nodes[&it]));
@@ -308,7 +317,7 @@ impl Follower<'_> {
             self.unsent.push(Ok(Spooled::Other(Event::Cursor(cursor))));
         }
         self.has_caught_up |= catches_up;
-        if catches_up && self.goal == Goal::Stream {
+        if catches_up && matches!(self.goal, Goal::Stream { .. }) {
             self.unsent.push(Ok(Spooled::Other(Event::CaughtUp)));
         }
         Ok(())
@@ -334,7 +343,8 @@ impl Follower<'_> {
             match got {
                 Ok((reading, change)) => {
                     let is_change = tracker.got(id, Some(reading));
-                    self.unsent.extend(change.filter(|_| is_change).map(Ok));
+                    self.unsent
+                        .extend(change.filter(|_| is_change).map(|it| Ok(gets.give(id, it))));
                 }
                 Err(error) => {
                     failure = tracker.has_tried(&id).then_some(error).or(failure);

@@ -11,7 +11,8 @@ use quorate_engine::envelope::Space;
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::Micros;
 
-use super::{Event, Spooled};
+use super::Spooled;
+use super::tails::{self, Change, Given};
 use crate::spooled::{Head, MOST_IN_MEMORY, Whole};
 use crate::{Client, Entry, Error};
 
@@ -22,7 +23,7 @@ const MOST_GETS: usize = 8192;
 const MOST_LISTS: usize = 16;
 
 /// What a get found, and the change that it may be. A hidden key has none.
-pub(super) type Got = Result<(Reading, Option<Spooled>), Error>;
+pub(super) type Got = Result<(Reading, Option<Change>), Error>;
 
 /// The length of a key's record, if a get has read that, and the get's result.
 type Read = (Option<usize>, Result<(Reading, Answer), Error>);
@@ -59,10 +60,12 @@ pub(super) struct Gets<'a> {
     head_bytes: usize,
     lists: FuturesUnordered<LocalBoxFuture<'a, (Id, Got, usize)>>,
     list_bytes: usize,
+    /// Present if it gives tails.
+    given: Option<Given>,
 }
 
 impl<'a> Gets<'a> {
-    pub(super) fn new(now: Micros, client: &'a Client, groups: usize) -> Self {
+    pub(super) fn new(now: Micros, client: &'a Client, groups: usize, gives_tails: bool) -> Self {
         let most = (client.room().count(0).min(MOST_GETS) * 4 / 5 / groups).max(1);
         let (window, largest) = (Window::new(now, 0), MAX_VALUE);
         let (in_flight, batches, blocked, heads, head_bytes, lists, list_bytes) =
@@ -79,6 +82,7 @@ impl<'a> Gets<'a> {
             head_bytes,
             lists,
             list_bytes,
+            given: gives_tails.then(Given::default),
         }
     }
 
@@ -150,10 +154,24 @@ impl<'a> Gets<'a> {
             let (name, bytes) = (head.name.clone(), head.bytes.min(MOST_IN_MEMORY));
             self.head_bytes -= head.content.bytes.len();
             self.list_bytes += bytes;
-            self.lists.push(Box::pin(self.client.read_list(head).map(move |read| {
-                (id, read.map(|whole| (reading, Some(change(name, whole)))), bytes)
-            })));
+            let (client, earlier) =
+                (self.client, self.given.as_ref().map(|it| it.get(&id).cloned()));
+            self.lists.push(Box::pin(async move {
+                let change = match earlier {
+                    Some(earlier) => tails::read(client, head, earlier).await,
+                    None => client.read_list(head).await.map(|it| Change::whole(name, it)),
+                };
+                (id, change.map(|it| (reading, Some(it))), bytes)
+            }));
         }
+    }
+
+    /// Notes that the consumer is to get this change, before the key's next get begins.
+    pub(super) fn give(&mut self, id: Id, Change { item, head }: Change) -> Spooled {
+        if let Some(given) = &mut self.given {
+            given.note(id, head);
+        }
+        item
     }
 
     /// The gets that have ended.
@@ -211,7 +229,7 @@ impl<'a> Gets<'a> {
         reading: Reading,
         answer: Answer,
         keeps_heads: bool,
-    ) -> Result<Option<(Reading, Option<Spooled>)>, Error> {
+    ) -> Result<Option<(Reading, Option<Change>)>, Error> {
         let name = match &answer.name {
             Some((Space::User, name)) if self.client.lists().record(name).is_none() => {
                 name.to_vec()
@@ -219,7 +237,7 @@ impl<'a> Gets<'a> {
             _ => return Ok(Some((reading, None))),
         };
         match Entry::of(|name| self.client.id(name), id, answer)?.map(Whole::of).transpose() {
-            Ok(whole) => Ok(Some((reading, Some(change(name, whole))))),
+            Ok(whole) => Ok(Some((reading, Some(Change::whole(name, whole))))),
             Err(head) => {
                 let length = head.content.bytes.len();
                 if keeps_heads
@@ -235,8 +253,4 @@ impl<'a> Gets<'a> {
             }
         }
     }
-}
-
-fn change(name: Vec<u8>, whole: Option<Whole>) -> Spooled {
-    whole.map_or(Spooled::Other(Event::Deleted(name)), Spooled::Written)
 }

@@ -5,6 +5,7 @@ mod follower;
 mod gets;
 mod group;
 mod suspects;
+mod tails;
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -85,6 +86,8 @@ impl From<std::io::Error> for ChangesError {
 #[doc(hidden)]
 pub enum Spooled {
     Written(Whole),
+    /// A list keeps so many of the elements that were last given for its key, and these follow them.
+    Tail(usize, Whole),
     Other(Event),
 }
 
@@ -116,9 +119,16 @@ impl Client {
     /// # anyhow::Ok(())
     /// ```
     pub fn changes(&self, cursor: Option<Cursor>) -> Changes {
+        self.follow(cursor, false)
+    }
+
+    /// The same, with [tails](Spooled::Tail) if it `gives_tails`. Only [`Changes::wait_next_spooled`] takes those.
+    #[doc(hidden)]
+    pub fn follow(&self, cursor: Option<Cursor>, gives_tails: bool) -> Changes {
         let ((sender, chunks), client) = (mpsc::channel(2), self.clone());
         let thread = std::thread::Builder::new().name("quorate-changes".into());
-        let refusal = thread.spawn(move || follower::run(&client, cursor, sender)).err();
+        let refusal =
+            thread.spawn(move || follower::run(&client, (cursor, gives_tails), sender)).err();
         Changes { chunks, chunk: Vec::from_iter(refusal.map(|it| Err(it.into()))).into_iter() }
     }
 }
@@ -146,6 +156,7 @@ impl Changes {
     fn in_memory(&mut self, item: Item) -> Result<Event, ChangesError> {
         match item? {
             Spooled::Other(event) => Ok(event),
+            Spooled::Tail(..) => unreachable!("`Client::changes` gives none"),
             Spooled::Written(whole) => whole.into_entry().map(Event::Written).map_err(|error| {
                 // No later cursor may be given.
                 (self.chunks, self.chunk) = (mpsc::channel(0).1, Default::default());

@@ -32,7 +32,34 @@ impl Client {
         Ok(whole.or(found.content).map(|content| Whole::in_memory(head.name, content)))
     }
 
-    /// The same for each of these in order, a few at a time. It blocks this thread.
+    /// All of just this list. There is none if a page is absent, as after a change of its key.
+    pub(crate) async fn read_exactly(&self, head: Head) -> Result<Option<Whole>, Error> {
+        let (client, Head { name, content, bytes }) = (self.clone(), head);
+        let read = self.spawner().spawn(async move {
+            if bytes > MOST_IN_MEMORY {
+                let mut spool = Spool::new(&std::env::temp_dir()).map_err(failed)?;
+                let mut places = HashMap::new();
+                let absent = client.spool_pages(&content, &mut spool, &mut places).await?;
+                return absent.is_none().then(|| spooled(name, content, spool, places)).transpose();
+            }
+            let pages = Pages::new(LARGEST);
+            loop {
+                if let Some(whole) = join(&content, &pages)? {
+                    return Ok(Some(Whole::in_memory(name, whole)));
+                }
+                let keep = |page, stored: Vec<u8>| {
+                    pages.supply(page, Some(stored.into()));
+                    Ok(())
+                };
+                if !get_pages(&|| client.clone(), pages.wanted(), keep).await?.is_empty() {
+                    return Ok(None);
+                }
+            }
+        });
+        read.await.map_err(Error::into_not_applied)
+    }
+
+    /// All of each of these lists, or of later values, in order, a few at a time. It blocks this thread.
     pub fn read_lists(
         &self,
         mut heads: &[Head],
@@ -65,10 +92,7 @@ impl Client {
                 return Err(DAMAGED);
             }
         }
-        spool.flush().map_err(failed)?;
-        let (name, deadline) = (head.name, head.content.deadline);
-        let elements = Elements::of_pages(head.content, spool.into(), places);
-        Ok(Some(Whole::spooled(name, deadline, elements)))
+        spooled(head.name, head.content, spool, places).map(Some)
     }
 
     /// Fetches the head's pages that have no place yet. It stops at one that is absent, and returns that.
@@ -126,6 +150,16 @@ impl Client {
         };
         block_on(self.replace_if(new.name(), replacement(new)?, judge))
     }
+}
+
+fn spooled(
+    name: Vec<u8>,
+    head: Content,
+    mut spool: Spool,
+    places: HashMap<PageId, Place>,
+) -> Result<Whole, Error> {
+    spool.flush().map_err(failed)?;
+    Ok(Whole::spooled(name, head.deadline, Elements::of_pages(head, spool.into(), places)))
 }
 
 fn replacement(new: &Whole) -> Result<Replacement<'_>, Error> {

@@ -8,6 +8,7 @@ mod anchor;
 mod edition;
 mod format;
 mod pages;
+mod prefix;
 mod shape;
 mod spill;
 #[cfg(test)]

@@ -21,6 +21,9 @@ pub(crate) struct Changes {
     /// Exit once it has printed all that was saved before it began
     #[arg(long)]
     until_now: bool,
+    /// For a long list that it has printed lately, print only the new elements, and their place as `list_from`
+    #[arg(long)]
+    appends: bool,
 }
 
 impl Changes {
@@ -33,7 +36,7 @@ impl Changes {
         let directory = std::path::absolute(&self.cursor)?.with_file_name("");
         ensure!(directory.is_dir(), "the directory {directory:?} does not exist");
         let client = open()?;
-        let mut changes = client.changes(cursor);
+        let mut changes = client.follow(cursor, self.appends);
         let ended = self.print(&mut changes, &output);
         ended.and(output.flush().map_err(Into::into))
     }
@@ -42,6 +45,9 @@ impl Changes {
         while let Some(event) = changes.wait_next_spooled() {
             match event {
                 Ok(Spooled::Written(entry)) => lines::write(&entry.check()?, &mut *output.lock())?,
+                Ok(Spooled::Tail(kept, rest)) => {
+                    lines::write_tail(kept, &rest.check()?, &mut *output.lock())?;
+                }
                 Ok(Spooled::Other(Event::Deleted(name))) => {
                     output.lock().write_all(&lines::encode_deletion(&name))?;
                 }

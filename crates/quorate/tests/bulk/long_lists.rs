@@ -1,12 +1,13 @@
 //! Lists that are longer than a backup's part, or than memory should hold.
 
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Duration;
 
 use quorate_client::collections::{self, Data, List};
 
 use super::incremental::{own_bytes, settled_backup};
-use super::points::{follow, next_point, with_a_key};
+use super::points::{Running, elements, follow, next_point, with_a_key};
 use super::*;
 
 /// It takes over 17 MB.
@@ -100,6 +101,63 @@ fn a_stream_holds_few_long_lists_at_once() {
     }
     succeeds_in_little_memory(&cluster, here, follow);
     succeeds_in_little_memory(&cluster, here, "changes --cursor new --until-now");
+}
+
+#[test]
+fn a_stream_of_appends_has_each_element_once_and_follows_any_other_edit() {
+    let (cluster, line) = (TestCluster::start(1), "changes --cursor c --appends");
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    let mut stream = command(&cluster, here, line);
+    let mut stream = Running(stream.stdout(Stdio::piped()).spawn().unwrap());
+    let (lines, printed) = std::sync::mpsc::channel();
+    let output = BufReader::new(stream.0.stdout.take().unwrap());
+    std::thread::spawn(move || output.lines().try_for_each(|it| lines.send(it.unwrap())));
+    let mut copy = Vec::<String>::new();
+    // Runs a command, and gives how many elements were printed until the copy was right again.
+    let mut after = |words: &[&str]| {
+        client.execute(collections::Command::raw(words.iter().copied())).wait().unwrap();
+        let expected =
+            Vec::from_iter(elements(&client, "log").into_iter().flat_map(String::from_utf8));
+        let mut count = 0;
+        while copy != expected {
+            let line = printed.recv_timeout(cluster::PATIENCE).expect("the copy stays wrong");
+            let line: serde_json::Value = serde_json::from_str(&line).unwrap();
+            let (kept, new) = (line["list_from"].as_u64().unwrap_or(0), line["list"].as_array());
+            assert!(kept as usize <= copy.len());
+            copy.truncate(kept as usize);
+            copy.extend(new.into_iter().flatten().map(|it| it.as_str().unwrap().to_owned()));
+            count += new.map_or(0, Vec::len);
+        }
+        count
+    };
+    let texts = Vec::from_iter((0..400).map(|n| format!("{n:0200}")));
+    let push = |numbers: std::ops::Range<usize>| {
+        Vec::from_iter(["RPUSH", "log"].into_iter().chain(texts[numbers].iter().map(|it| &**it)))
+    };
+    // The scan may give the first state, and the stream that one again.
+    after(&push(0..100));
+    after(&push(100..101));
+    after(&push(101..102));
+    for first in (102..150).step_by(3) {
+        assert_eq!(after(&push(first..first + 3)), 3, "from {first}");
+    }
+    let edits: [&[&str]; 8] = [
+        &["LSET", "log", "70", "edited"],
+        &["LTRIM", "log", "0", "119"],
+        &["LINSERT", "log", "BEFORE", &texts[40], "inserted"],
+        &["LPOP", "log", "30"],
+        &["LPUSH", "log", "first"],
+        &["LREM", "log", "1", &texts[60]],
+        &["LTRIM", "log", "0", "1"],
+        &["DEL", "log"],
+    ];
+    for (edit, first) in edits.into_iter().zip((150..).step_by(30)) {
+        after(edit);
+        after(&push(first..first + 28));
+        // The edited elements may go back to pages with either append.
+        let counts = [first + 28, first + 29].map(|at| after(&push(at..at + 1)));
+        assert!(counts.contains(&1), "{counts:?} after {edit:?}");
+    }
 }
 
 #[test]

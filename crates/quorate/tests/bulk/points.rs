@@ -84,7 +84,7 @@ fn restored(source: &TestCluster, target: &TestCluster, options: &str) -> Client
     target.client()
 }
 
-fn elements(client: &Client, name: &str) -> Vec<Vec<u8>> {
+pub fn elements(client: &Client, name: &str) -> Vec<Vec<u8>> {
     match client.get_whole(name).wait().unwrap().0.map(|it| Data::decode(Kind::List, it.bytes)) {
         Some(Some(Data::List(elements))) => elements,
         _ => Vec::new(),

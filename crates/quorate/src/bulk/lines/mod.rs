@@ -239,7 +239,14 @@ pub(super) fn write(entry: &Whole, output: &mut impl Write) -> Result<()> {
     Ok(output.write_all(CLOSE)?)
 }
 
-/// The same, without the object's end.
+/// The same, for the elements that follow the first `kept` of a list.
+pub(super) fn write_tail(kept: usize, rest: &Whole, output: &mut impl Write) -> Result<()> {
+    write_open(rest, output)?;
+    write!(output, r#","list_from":{kept}"#)?;
+    Ok(output.write_all(CLOSE)?)
+}
+
+/// Writes a line without the object's end.
 fn write_open(entry: &Whole, output: &mut impl Write) -> Result<()> {
     let line = match entry {
         Whole::Spooled(_) => Line::default(),
