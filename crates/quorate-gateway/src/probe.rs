@@ -68,6 +68,10 @@ impl Probe {
         *self.reachable.lock().unwrap() = Some(Ok(()));
     }
 
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.stopping.is_cancelled()
+    }
+
     /// Keeps probing, and logs each change in its readiness and in the replicas' health.
     pub(crate) async fn watch(self: Arc<Self>, current: Current, lease: Lease) {
         let mut health = BTreeMap::new();
@@ -96,7 +100,7 @@ impl quorate_net::http::Probe for Probe {
     }
 
     fn ready(&self) -> Result<(), String> {
-        if self.stopping.is_cancelled() {
+        if self.is_stopping() {
             return Err("shutting down".into());
         }
         let probed = self.reachable.lock().unwrap().clone();

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use futures_util::FutureExt;
+use futures_util::future::join;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
 use quorate_client::keys::Role;
@@ -143,7 +144,7 @@ async fn serve(
     }
     tokio::spawn(probe.clone().watch(clients.clone(), lease));
     tokio::spawn(sweep(clients.clone(), homes.clone()));
-    let connections = TaskTracker::new();
+    let (connections, hosted) = (TaskTracker::new(), TaskTracker::new());
     let may_write = access.credential.grant.body.role == Role::Writer;
     if let Some(address) = args.peer_address(may_write) {
         let listener =
@@ -155,7 +156,8 @@ async fn serve(
             links.spawn(homes.clone().keep_up(address));
         }
         let (scripts, budget) = (shared.scripts.clone(), shared.budget.clone());
-        links.spawn(Arc::new(Agent { homes, scripts, budget, probe }).accept(listener));
+        let agent = Arc::new(Agent { homes: homes.clone(), scripts, budget, probe });
+        links.spawn(agent.accept(listener, hosted.clone()));
     }
     let (tls, password) = (security.tls.is_some(), shared.users.need_login());
     let max_connections = max_connections(descriptors, shared.store.links());
@@ -180,12 +182,14 @@ async fn serve(
     };
 
     tracing::info!(connections = connections.len(), "finishing the commands in flight");
+    homes.stop();
     shared.stopping.cancel();
     connections.close();
+    hosted.close();
     // Every command is answered within one timeout and an eighth. The rest is for the replies' way.
     let grace = config.options().timeout.saturating_mul(3).saturating_add(Duration::from_secs(1));
     tokio::select! {
-        _ = timeout(grace, connections.wait()) => {}
+        _ = timeout(grace, join(connections.wait(), hosted.wait())) => {}
         () = signalled() => {}
     }
     tracing::info!(unfinished_connections = connections.len(), "gateway stopped");

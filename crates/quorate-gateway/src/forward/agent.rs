@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{FuturesUnordered, unfold};
 use futures_util::{FutureExt, StreamExt};
 use quorate_net::http::Probe as _;
 use quorate_protocol::wire::write_frame;
@@ -15,9 +16,11 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
+use tokio_util::task::TaskTracker;
 
 use super::host::Host;
 use super::pipe::Pipe;
+use super::share::Share;
 use super::{Ending, Finish, Homes, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
 use crate::budget::{Account, Budget};
 use crate::listener::Listener;
@@ -37,14 +40,14 @@ pub(crate) struct Agent {
 }
 
 impl Agent {
-    /// Serves peers while the gateway is ready.
-    pub(crate) async fn accept(self: Arc<Self>, listener: Listener) {
+    /// Serves peers while the gateway is ready. Once it is stopping, each of the `links` ends with its last job.
+    pub(crate) async fn accept(self: Arc<Self>, listener: Listener, links: TaskTracker) {
         let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
         while let Ok(permit) = handshakes.clone().acquire_owned().await {
             let (Either::Left(socket), Ok(())) = (listener.next().await, self.probe.ready()) else {
                 continue;
             };
-            let agent = self.clone();
+            let (agent, links) = (self.clone(), links.clone());
             tokio::spawn(async move {
                 let mut settings = agent.homes.settings.clone();
                 let key = settings.clients.borrow_and_update().access.key.clone();
@@ -52,7 +55,7 @@ impl Agent {
                 let handshake = TlsAcceptor::from(tls.map_err(io::Error::other)?.1).accept(socket);
                 let pipe = Pipe::new(timeout(settings.timeout, handshake).await??);
                 drop(permit);
-                agent.serve(pipe, settings).await
+                links.track_future(agent.serve(pipe, settings)).await
             });
         }
     }
@@ -71,8 +74,18 @@ impl Agent {
         };
         let (mut jobs, mut unknown) = (FuturesUnordered::new(), Vec::new());
         // Who waits for the answer to each question, and the tick at which that was asked.
-        let mut asked = VecDeque::<(oneshot::Sender<bool>, u64)>::new();
-        let (mut ticks, mut tick, mut news_told) = (settings.ticks(), 0, 0);
+        let mut asked = VecDeque::<(oneshot::Sender<bool>, u32)>::new();
+        let (mut ticks, mut tick, mut news_told) = (settings.ticks(), 0_u32, 0);
+        let mut own = self.homes.share.subscribe();
+        let first = Some(*own.borrow_and_update()).filter(|it| *it != Share::ALL);
+        first.into_iter().for_each(|it| write_frame(&mut pipe.output, &Response::Share(it)));
+        let mut shares = pin!(unfold(own, async |mut own| {
+            own.changed().await.ok()?;
+            let share = *own.borrow_and_update();
+            Some((share, own))
+        }));
+        // For how many ticks it has been stopping with no job. Jobs that were on their way have come by the third.
+        let mut idle_ticks = 0;
         write_frame(&mut pipe.output, &Response::Hello(settings.nonce));
         let turn = |cx: &mut Context| {
             // The queue takes up new clients only when it is polled, so no get of this turn runs on them.
@@ -98,11 +111,25 @@ impl Agent {
             if is_pinged {
                 write_frame(&mut pipe.output, &Response::Pong);
             }
+            while let Poll::Ready(Some(share)) = shares.poll_next_unpin(cx) {
+                write_frame(&mut pipe.output, &Response::Share(share));
+            }
             while ticks.poll_tick(cx).is_ready() {
-                tick += 1;
-                self.probe.ready().map_err(io::Error::other)?;
+                tick = tick.wrapping_add(1);
+                if !self.probe.is_stopping() {
+                    self.probe.ready().map_err(io::Error::other)?;
+                } else if !jobs.is_empty() {
+                    idle_ticks = 0;
+                } else if idle_ticks < 2 {
+                    idle_ticks += 1;
+                } else {
+                    return Poll::Ready(Ok(()));
+                }
                 // The origin holds up every write that is merged with its own.
-                if asked.front().is_some_and(|(_, since)| tick - since > SILENT_TICKS) {
+                if asked
+                    .front()
+                    .is_some_and(|(_, since)| tick.wrapping_sub(*since) > SILENT_TICKS.1)
+                {
                     return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
                 }
                 let news = self.homes.with_hot(|keys| keys.news(&mut news_told));

@@ -1,7 +1,7 @@
 //! Chooses each hot key's home. Gateways that choose differently lose only speed.
 //!
 //! The groups of servers are dealt to the roster's gateways in turn. Each is the home of its groups' hot keys,
-//! and the next stands in while it does not answer. A wave ties unrelated keys together, so while waves have hot keys
+//! and others take the keys that it does not [share](super::share), or all while it does not answer. A wave ties unrelated keys together, so while waves have hot keys
 //! of several groups, the first gateway is the home of all. A gateway that has met no rival reads no roster, and dials nobody.
 
 use std::collections::BTreeMap;
@@ -19,14 +19,14 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use quorate_client::{Client, Id, Map};
 use smallvec::SmallVec;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Settings;
 use super::hot::HotKeys;
 use super::link::{Link, Peer};
-use super::roster;
+use super::share::{Share, Sharer};
+use super::{SILENT_TICKS, Settings, roster};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// An update takes a round for each rival, and about seven at a home. So with fewer gateways than this it
@@ -40,7 +40,10 @@ const BATCH: usize = 256;
 /// All gateways together send a home no more followers than this at a time.
 const FOLLOWERS: usize = 2048;
 
-/// How long all hot keys share one home, after a wave has had some of several groups.
+/// While so many of a gateway's last 64 transactions crossed, a busy home keeps its keys. Two homes would only take
+/// turns at them.
+const CROSSED: u32 = 8;
+/// How long all hot keys share one home, after a wave has had some of several groups. So long do homes keep theirs, too.
 const TIED_FOR: Duration = Duration::from_secs(5);
 
 /// What is to be routed.
@@ -58,18 +61,23 @@ pub(crate) struct Homes {
     /// How many other gateways are in the roster.
     others: AtomicUsize,
     met_rival: Notify,
+    /// What it has last told its origins.
+    pub(super) share: watch::Sender<Share>,
     links_up: Gauge,
     pub(super) sent: Counter,
     pub(super) hosted: Counter,
 }
 
-#[derive(Default)]
 struct State {
     hot: HotKeys,
     routes: Option<Routes>,
     /// A bit for each of the last 64 transactions, which is set if that had a hot key.
     recent: u64,
+    /// The same for those that [crossed](super::hot::Hottest::crosses).
+    crossed: u64,
     tied_until: Option<Instant>,
+    crossed_until: Option<Instant>,
+    sharer: Sharer,
 }
 
 pub(super) struct Route {
@@ -83,34 +91,64 @@ struct Routes {
     /// Only turns names into ids.
     namer: Client,
     map: Map,
-    /// The link to each gateway in the roster's order, or `None` for this one.
-    gateways: Vec<Option<Arc<Link>>>,
+    /// The nonce of each gateway in the roster's order, and its link unless it is this one.
+    gateways: Vec<(u64, Option<Arc<Link>>)>,
 }
 
 /// The link to each other gateway, by its nonce.
 pub(super) type Links = BTreeMap<u64, (Arc<Link>, AbortOnDropHandle<()>)>;
 
 impl Routes {
-    fn home_of(&self, key: Id) -> Option<Arc<Link>> {
-        let layout = &self.map.layout;
-        self.first_from(layout.groups.range(..layout.group_of(&key)).count())
+    /// The roster's places in the order in which a group's keys try them. After the group's own come its part of the
+    /// gateways that have no group.
+    fn order(&self, group: usize) -> impl Iterator<Item = usize> {
+        let (all, groups) = (self.gateways.len().max(1), self.map.layout.groups.len());
+        let own = group % all;
+        let next = if all > groups { groups + group * (all - groups) / groups } else { own + 1 };
+        let others = (next..next + all).map(move |place| place % all).filter(move |it| *it != own);
+        std::iter::once(own).chain(others).take(self.gateways.len())
     }
 
-    /// The first gateway from this place on that takes jobs, unless that is this one.
-    fn first_from(&self, place: usize) -> Option<Arc<Link>> {
-        let ranked = self.gateways.iter().cycle().skip(place).take(self.gateways.len());
-        let mut links = ranked.map_while(Option::as_ref).enumerate();
-        let (passed, home) = links.find(|(_, link)| link.want())?;
+    fn group_of(&self, key: Id) -> usize {
+        self.map.layout.groups.range(..self.map.layout.group_of(&key)).count()
+    }
+
+    /// The first gateway that takes a group's key, or else the first that takes any. It gives the link to that, unless
+    /// it is this one, and its share.
+    fn home(&self, group: usize, key: Option<Id>, own: Share) -> (Option<Arc<Link>>, Share) {
+        let (mut order, mut silent, mut first) = (self.order(group), 0_usize, None);
+        let taker = order.find_map(|place| {
+            let (nonce, link) = &self.gateways[place];
+            let share = link.as_ref().map_or(Some(own), |link| link.want());
+            silent += usize::from(share.is_none());
+            let share = share.filter(|it| *it != Share::NONE)?;
+            first.get_or_insert((link, share));
+            key.is_none_or(|key| share.takes(key, *nonce)).then_some((link, share))
+        });
         // After many have died, each would otherwise be dialled only once the last had timed out.
-        links.take(4 * passed.saturating_sub(1)).for_each(|(_, link)| _ = link.want());
-        Some(home.clone())
+        let next = order.take(4 * silent.saturating_sub(1));
+        next.filter_map(|place| self.gateways[place].1.as_ref()).for_each(|link| _ = link.want());
+        taker.or(first).map_or((None, own), |(link, share)| (link.clone(), share))
+    }
+}
+
+impl State {
+    fn home_of(&self, key: Id, now: Instant) -> Option<(Option<Arc<Link>>, Share)> {
+        let (routes, lasts) = (self.routes.as_ref()?, |until| Some(now) < until);
+        let group = if lasts(self.tied_until) { 0 } else { routes.group_of(key) };
+        let key = Some(key).filter(|_| !lasts(self.tied_until.max(self.crossed_until)));
+        Some(routes.home(group, key, self.sharer.share(now)))
     }
 }
 
 impl Homes {
     pub(crate) fn new(settings: Settings, registry: &mut Registry) -> Arc<Self> {
-        let (state, others, met_rival, links_up, sent, hosted) = Default::default();
-        let homes = Self { settings, state, others, met_rival, links_up, sent, hosted };
+        let (hot, routes, recent, crossed, tied_until, crossed_until) = Default::default();
+        let sharer = Sharer::new(settings.tick() * (SILENT_TICKS.0 + 1));
+        let state =
+            State { hot, routes, recent, crossed, tied_until, crossed_until, sharer }.into();
+        let (others, met_rival, share, links_up, sent, hosted) = Default::default();
+        let homes = Self { settings, state, others, met_rival, share, links_up, sent, hosted };
         registry.register(
             "homes",
             "Gateways that take this one's hot writes",
@@ -138,49 +176,60 @@ impl Homes {
         kind: Kind,
     ) -> Option<Route> {
         let gateways = self.others.load(Relaxed) + 1;
-        let (State { hot, routes, recent, tied_until }, now) = (&mut *self.state(), Instant::now());
+        let (state, now) = (&mut *self.state(), Instant::now());
+        let State { hot, routes, recent, crossed, tied_until, crossed_until, .. } = state;
         let routes = routes.as_ref()?;
         let ids = SmallVec::<[Id; 8]>::from_iter(names.map(|name| routes.namer.id(name)));
         let (first, is_transaction) = (*ids.first()?, kind != Kind::Update);
-        let hottest = hot.hottest(ids.iter().copied(), now);
+        let hottest = hot.hottest(&ids, now);
         if let (Kind::Wave, Some(hottest)) = (kind, hottest) {
             let group = |id| routes.map.layout.group_of(id);
-            if ids.iter().any(|id| group(id) != group(&hottest) && hot.get(*id).is_some()) {
+            if ids.iter().any(|id| group(id) != group(&hottest.id) && hot.get(*id).is_some()) {
                 *tied_until = Some(now + TIED_FOR);
             }
         }
-        let is_tied = tied_until.is_some_and(|until| now < until);
-        let home_of = |id| if is_tied { routes.first_from(0) } else { routes.home_of(id) };
         if is_transaction {
             *recent = *recent << 1 | u64::from(hottest.is_some());
+            *crossed = *crossed << 1 | u64::from(hottest.is_some_and(|it| it.crosses));
+            if crossed.count_ones() >= CROSSED {
+                *crossed_until = Some(now + TIED_FOR);
+            }
         }
-        let Some(id) = hottest else {
+        let Some(id) = hottest.map(|it| it.id) else {
             let follows = is_transaction && recent.count_ones() >= FOLLOWED;
-            let link = follows.then(|| home_of(first))??;
+            let (link, share) = follows.then(|| state.home_of(first, now))??;
             let room = (FOLLOWERS / gateways).min(BATCH);
-            return (link.jobs() < room).then_some(Route { key: first, is_hot: false, link });
+            let link = link.filter(|it| share == Share::ALL && it.has_room(room))?;
+            return Some(Route { key: first, is_hot: false, link });
         };
         let key = hot.get(id)?;
         key.is_transacted |= is_transaction;
         if !is_transaction && (key.is_declined || !key.is_transacted && gateways < CROWD) {
             return None;
         }
-        let home = home_of(id);
+        let (home, _) = state.home_of(id, now)?;
         if home.is_none() {
-            hot.host(id, self.settings.nonce, now);
+            state.hot.host(id, self.settings.nonce, now);
         }
         Some(Route { key: id, is_hot: true, link: home? })
     }
 
+    /// Has the hot keys go to other gateways from now on.
+    pub(crate) fn stop(&self) {
+        self.state().sharer.stop();
+        self.share.send_replace(Share::NONE);
+    }
+
     /// Whether it has a link to a gateway that is listed before it, and so does the work that only one need do.
     pub(crate) fn has_senior(&self) -> bool {
-        let senior = self.state().routes.as_ref().and_then(|routes| routes.first_from(0));
+        let senior =
+            self.state().routes.as_ref().and_then(|routes| routes.home(0, None, Share::ALL).0);
         senior.is_some_and(|link| link.is_answering())
     }
 
     /// The link to a key's home, unless that is this gateway.
     pub(super) fn home_of(&self, key: Id) -> Option<Arc<Link>> {
-        self.state().routes.as_ref()?.home_of(key)
+        self.state().home_of(key, Instant::now())?.0
     }
 
     pub(super) fn with_hot<T>(&self, action: impl FnOnce(&mut HotKeys) -> T) -> T {
@@ -194,7 +243,22 @@ impl Homes {
 
     /// Runs for ever, for a gateway that takes links at `address`.
     pub(crate) async fn keep_up(self: Arc<Self>, address: SocketAddr) {
-        tokio::join!(self.note_rivals(), self.take_part(address));
+        tokio::join!(self.note_rivals(), self.take_part(address), self.review_share());
+    }
+
+    async fn review_share(&self) {
+        let mut ticks = self.settings.ticks();
+        loop {
+            ticks.tick().await;
+            let cpu_time = self.settings.client().cpu_time();
+            let (State { hot, sharer, .. }, now) = (&mut *self.state(), Instant::now());
+            sharer.beat(now);
+            if sharer.is_review_due(now) {
+                sharer.review(now, cpu_time, hot.busiest());
+            }
+            let share = sharer.share(now);
+            self.share.send_if_modified(|told| std::mem::replace(told, share) != share);
+        }
     }
 
     async fn note_rivals(&self) {
@@ -246,7 +310,8 @@ impl Homes {
             };
             links.insert(nonce, old.remove(&nonce).unwrap_or_else(dial));
         }
-        let gateways = entries.iter().map(|(nonce, _)| links.get(nonce).map(|it| it.0.clone()));
+        let gateways =
+            entries.iter().map(|(nonce, _)| (*nonce, links.get(nonce).map(|it| it.0.clone())));
         let (namer, map) = (self.settings.client(), self.settings.clients.borrow().newest_map());
         let routes = Routes { namer, map, gateways: gateways.collect() };
         self.state().routes = Some(routes);

@@ -14,6 +14,8 @@ use tokio::time::Instant;
 /// How long links may last after the start of the last probe read that succeeded.
 pub(super) const TERM: Duration = Duration::from_secs(5);
 
+const RENEWAL_CHECK: Duration = Duration::from_millis(5);
+
 const UNPROVEN: &str = "the servers have not accepted this gateway's credential lately";
 
 /// When it began, or why there is none.
@@ -33,6 +35,13 @@ impl Lease {
             Role::Writer => accepted.ok_or(UNPROVEN),
             _ => Err("forwarding needs a writer's credential"),
         };
+    }
+
+    /// Waits while it has run out with no probe having failed.
+    pub(super) async fn renewed(&self) {
+        while self.0.lock().expect("never poisoned").is_ok_and(|began| began.elapsed() >= TERM) {
+            tokio::time::sleep(RENEWAL_CHECK).await;
+        }
     }
 
     pub(super) fn check(&self) -> io::Result<()> {

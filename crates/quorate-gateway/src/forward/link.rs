@@ -22,10 +22,13 @@ use tokio_rustls::TlsConnector;
 use super::errand::Assent;
 use super::hot::HotKeys;
 use super::pipe::Pipe;
+use super::share::Share;
 use super::{Ending, Finish, Homes, Job, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
 use crate::guest::Question;
 
-const REDIAL_AFTER: Duration = Duration::from_secs(1);
+const REDIAL_AFTER: Duration = Duration::from_millis(250);
+/// What each tick leaves of the longest time that the peer has lately taken to answer.
+const FORGETTING: f32 = 0.99;
 const NO_HOME: &str = "can't use a gateway as a home; on another machine it needs --peer-listen";
 
 /// Where one connection's forwarded gets end, each under its slot.
@@ -96,6 +99,9 @@ struct State {
     jobs: HashMap<u64, (oneshot::Sender<Finished>, Option<Assent>)>,
     jobs_sent: u64,
     wants_pong: bool,
+    share: Share,
+    /// Whether it has owed an answer for more than a tick.
+    is_late: bool,
     /// Of the link's task.
     waker: Option<Waker>,
 }
@@ -175,13 +181,13 @@ impl Link {
         state.phase == Phase::Up
     }
 
-    /// Has the peer dialled unless the link is up, and returns whether it takes jobs now.
-    pub(super) fn want(&self) -> bool {
-        let phase = self.state().phase;
+    /// Has the peer dialled unless the link is up, and returns its share if it takes jobs now.
+    pub(super) fn want(&self) -> Option<Share> {
+        let State { phase, share, .. } = *self.state();
         if phase != Phase::Up {
             self.wanted.notify_one();
         }
-        phase != Phase::Down && !self.is_avoided.load(Relaxed)
+        (phase != Phase::Down && !self.is_avoided.load(Relaxed)).then_some(share)
     }
 
     /// It is `None` while another check is under way.
@@ -205,8 +211,10 @@ impl Link {
         state.phase == Phase::Up
     }
 
-    pub(super) fn jobs(&self) -> usize {
-        self.state().jobs.len()
+    /// Whether it is prompt, and has fewer jobs than this.
+    pub(super) fn has_room(&self, most: usize) -> bool {
+        let state = self.state();
+        !state.is_late && state.jobs.len() < most
     }
 
     pub(super) fn run(
@@ -265,15 +273,20 @@ impl Keeper {
 
     async fn run(&mut self) -> io::Result<()> {
         let key = self.settings.clients.borrow_and_update().access.key.clone();
-        self.settings.check_link()?;
         let patience = self.settings.timeout / if self.peer.home.is_some() { 4 } else { 1 };
+        // A gateway that was paused is about to renew it, and would meanwhile contend with its keys' homes.
+        _ = timeout(patience, self.settings.lease.renewed()).await;
+        self.settings.check_link()?;
+        let dialled = Instant::now();
         let mut pipe = timeout(patience, dial(&self.peer.address, &key)).await??;
-        let (mut ticks, mut silence, mut responses) = (self.settings.ticks(), 0, Vec::new());
+        let (mut ticks, mut silence, mut responses) = (self.settings.ticks(), 0_u32, Vec::new());
+        // The longest that the peer has lately been silent, in ticks. A handshake takes two round trips.
+        let mut longest = dialled.elapsed().div_duration_f32(2 * self.settings.tick());
         let turn = |cx: &mut Context| {
             self.settings.check_link()?;
             let received = pipe.receive(cx, |response| responses.push(response));
             for response in responses.drain(..) {
-                silence = 0;
+                (longest, silence) = (longest.max(silence.max(1) as f32 - 1.0), 0);
                 if matches!(response, Response::Hello(nonce) if nonce == self.settings.nonce) {
                     return Poll::Ready(Ok(()));
                 }
@@ -286,11 +299,13 @@ impl Keeper {
                 is_up && state.gets.is_empty() && state.jobs.is_empty() && !state.wants_pong;
             while ticks.poll_tick(cx).is_ready() {
                 silence = if is_done { 0 } else { silence + 1 };
+                longest *= FORGETTING;
                 if silence == 1 {
                     write_frame(&mut pipe.output, &Request::Ping);
                 }
             }
-            if silence > SILENT_TICKS {
+            state.is_late = silence > 1;
+            if silence > SILENT_TICKS.1.min(SILENT_TICKS.0 + (2.0 * longest) as u32) {
                 return Poll::Ready(Err(io::Error::other("it is silent")));
             } else if is_up {
                 pipe.output.append(&mut state.output);
@@ -332,6 +347,7 @@ impl Keeper {
                 home.iter().for_each(|(_, homes)| homes.with_hot(mark));
             }
             Response::Pong => link.state().wants_pong = false,
+            Response::Share(share) => link.state().share = share,
         }
         Ok(())
     }

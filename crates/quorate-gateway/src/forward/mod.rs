@@ -4,7 +4,7 @@
 //! the two while they have the same writer's credential, and a `lease` on it.
 //!
 //! A write of a `hot` key goes as an `errand` to that key's *home*, where its `host` merges it with the other
-//! gateways'. `homes` chooses that among the gateways in the `roster` that pass its `checks`. See journal/homes.md.
+//! gateways'. `homes` chooses that among the gateways in the `roster` that pass its `checks`, by their `share`s. See journal/homes.md.
 //!
 //! With `--peers`, each get also goes to the gateway that serves its key's group, so that each group has few
 //! clients, with much to batch. That is off by default, because with few groups the extra hop only adds
@@ -21,6 +21,7 @@ mod link;
 mod origin;
 mod pipe;
 mod roster;
+mod share;
 #[cfg(test)]
 mod tests;
 
@@ -40,6 +41,7 @@ pub(crate) use self::homes::Homes;
 pub(crate) use self::lease::Lease;
 pub(crate) use self::origin::Origin;
 use self::pipe::Message;
+use self::share::Share;
 use crate::action::Value;
 use crate::batch::Item;
 use crate::clients::Current;
@@ -52,8 +54,9 @@ use crate::transaction::Packed;
 
 /// Links are part of the [wire](quorate_protocol::wire::VERSION), and have its version.
 const PROTOCOL: &str = "quorate/7/forward";
-/// A link ends once the other side has owed an answer for more [ticks](Settings::ticks) than this.
-const SILENT_TICKS: u64 = 4;
+/// A link ends once the other side has owed an answer for more [ticks](Settings::ticks) than this. An origin waits for
+/// as few as the first, if its agent has lately been prompt.
+const SILENT_TICKS: (u32, u32) = (3, 8);
 /// A write runs at its origin if its request or its replies have more bytes than this.
 const MAX_FORWARDED: usize = 256 << 10;
 
@@ -68,9 +71,13 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
+    fn tick(&self) -> Duration {
+        self.timeout / 32
+    }
+
     /// A pause of this process counts as one tick, so that it is not taken for the peer's silence.
     fn ticks(&self) -> Interval {
-        let mut ticks = interval(self.timeout / 16);
+        let mut ticks = interval(self.tick());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         ticks
     }
@@ -143,6 +150,8 @@ enum Response {
     /// Several gateways write these keys.
     Hot(Vec<Id>),
     Pong,
+    /// The agent takes these keys from now on, and before this all.
+    Share(Share),
 }
 
 impl Message for Response {}

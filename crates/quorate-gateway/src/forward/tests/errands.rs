@@ -23,6 +23,7 @@ use crate::call::Call;
 use crate::forward::errand::Errand;
 use crate::forward::homes::{Kind, Links};
 use crate::forward::pipe::Pipe;
+use crate::forward::share::Share;
 use crate::forward::{Finish, Homes, Job, PROTOCOL, Request, Response};
 use crate::guest::{Proposal, Question};
 use crate::order::{Arrivals, Caller, Cutoffs, Judge, Reach, Received};
@@ -180,6 +181,41 @@ async fn a_write_whose_home_dies_before_consent_goes_to_the_next() {
     assert!(matches!(job, Job::Write { .. }));
     second.finish(number, Finish::Declined).await;
     assert_eq!(reply.await.unwrap(), Reply::text("it runs at its origin"));
+}
+
+#[tokio::test]
+async fn a_home_that_leaves_its_keys_finishes_its_jobs_and_gets_no_more() {
+    let (mut scene, _kept) = Scene::new().await;
+    let ((received, reply), mut first) = (scene.write(), scene.home().await);
+    let (number, _) = first.job().await;
+    write_frame(&mut first.0.output, &Response::Share(Share::NONE));
+    assert!(first.ask(number, 1, (received, Vec::new()), Reply::OK).await);
+    let (_next, mut second) = (scene.write(), scene.home().await);
+    assert!(matches!(second.job().await.1, Job::Write { .. }));
+    first.finish(number, Finish::Committed).await;
+    assert_eq!(reply.await.unwrap(), Reply::OK);
+}
+
+#[tokio::test]
+async fn a_busy_home_gets_its_share_of_the_hot_keys_and_no_cold_ones_unless_the_keys_cross() {
+    let (mut scene, _kept) = Scene::new().await;
+    let ((received, _reply), mut first) = (scene.write(), scene.home().await);
+    let (number, _) = first.job().await;
+    let route = |names: &[Bytes]| scene.homes.route(names.iter(), Kind::Transaction);
+    let busy = route(&["k".into()]).unwrap().link;
+    let kept = Some(scene.homes.settings.client().id("k"));
+    write_frame(&mut first.0.output, &Response::Share(Share { part: 64, kept }));
+    assert!(first.ask(number, 1, (received, Vec::new()), Reply::OK).await);
+
+    let names = Vec::from_iter((0..1000).map(|key| Bytes::from(key.to_string())));
+    let stays = |names: &&[Bytes]| route(names).is_some_and(|it| Arc::ptr_eq(&it.link, &busy));
+    assert!(names.chunks(1).all(|cold| stays(&&["k".into()][..]) && !stays(&cold)));
+    for name in &names {
+        let id = scene.homes.settings.client().id(name);
+        scene.homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
+    }
+    assert!((150..350).contains(&names.chunks(1).filter(stays).count()));
+    assert!(names.windows(2).filter(stays).count() > 950);
 }
 
 #[tokio::test]

@@ -21,6 +21,7 @@ use crate::action::{Action, Value};
 use crate::batch::Item;
 use crate::budget::Budget;
 use crate::forward::pipe::Pipe;
+use crate::forward::share::Share;
 use crate::forward::{Agent, Ending, Finish, Job, PROTOCOL, Request, Response, Work};
 use crate::guest::{Guest, Proposal, Question};
 use crate::order::{Judge, Reach, Received, Write};
@@ -127,6 +128,7 @@ fn samples() -> String {
         ("unsupported", Response::Finished(1, Finish::Unsupported)),
         ("hot", Response::Hot(vec![Id([1; 16])])),
         ("pong", Response::Pong),
+        ("share", Response::Share(Share { part: 1, kept: Some(Id([2; 16])) })),
     ];
     let requests = requests.iter().map(|(name, it)| line(name, it));
     let responses = responses.iter().map(|(name, it)| line(name, it));

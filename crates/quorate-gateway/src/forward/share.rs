@@ -1,0 +1,144 @@
+//! Which of the hot keys that fall to it a gateway takes as their home. No answer rests on this.
+//!
+//! It tells its origins, and routes its own writes by the same word, so all agree within a round trip. The keys that it
+//! leaves go to the next gateways. It takes none while it stops, or works off what has queued while it was paused, and
+//! fewer while its client's thread is nearly full.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_client::Id;
+use tokio::time::Instant;
+
+/// After a pause it rests for as long again and this much more, up to a limit.
+const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// It leaves keys while its client's thread uses more of a core than this, and takes them back below that.
+const BUSY: (f32, f32) = (0.75, 0.5);
+/// The least part that a busy gateway takes, and how much a review gives back.
+const LEAST_PART: u8 = 16;
+const REGAINED: u8 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Share {
+    /// Of 255.
+    pub(super) part: u8,
+    /// The key that it is sent most, which would only fill another gateway.
+    pub(super) kept: Option<Id>,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        Self::ALL
+    }
+}
+
+impl Share {
+    pub(super) const ALL: Self = Self { part: u8::MAX, kept: None };
+    pub(super) const NONE: Self = Self { part: 0, kept: None };
+
+    /// Each gateway, by its `nonce`, leaves other keys first.
+    pub(super) fn takes(&self, key: Id, nonce: u64) -> bool {
+        // The first bytes are the slot.
+        let bits = u64::from_le_bytes(*key.0.last_chunk().expect("an id has 16 bytes"));
+        let lot = (bits ^ nonce).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        lot % u64::from(u8::MAX) < self.part.into() || self.kept == Some(key)
+    }
+}
+
+/// Works out a gateway's own share.
+pub(super) struct Sharer {
+    share: Share,
+    /// A gap between two beats that is longer than this is a pause.
+    longest_gap: Duration,
+    beat: Option<Instant>,
+    rests_until: Option<Instant>,
+    is_stopping: bool,
+    /// When it last looked at its client's CPU time, and what that was.
+    reviewed: Option<(Instant, Duration)>,
+}
+
+impl Sharer {
+    pub(super) fn new(longest_gap: Duration) -> Self {
+        let (share, beat, rests_until, is_stopping, reviewed) = Default::default();
+        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed }
+    }
+
+    /// A pause counts before the next beat has shown it, since the commands that have waited come at once.
+    pub(super) fn share(&self, now: Instant) -> Share {
+        let is_paused = self.beat.is_some_and(|at| now > at + self.longest_gap);
+        let rests = self.is_stopping || is_paused || Some(now) < self.rests_until;
+        if rests { Share::NONE } else { self.share }
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.is_stopping = true;
+    }
+
+    pub(super) fn beat(&mut self, now: Instant) {
+        if let Some(pause) = self.beat.replace(now).map(|at| now - at)
+            && pause > self.longest_gap
+        {
+            self.rests_until = self.rests_until.max(Some(now + (pause + REST.0).min(REST.1)));
+        }
+    }
+
+    pub(super) fn is_review_due(&self, now: Instant) -> bool {
+        self.reviewed.is_none_or(|(at, _)| at + REVIEW_EVERY <= now)
+    }
+
+    /// `busiest` is the key that it has lately hosted most, if any.
+    pub(super) fn review(&mut self, now: Instant, cpu_time: Duration, busiest: Option<Id>) {
+        let Some((at, before)) = self.reviewed.replace((now, cpu_time)) else { return };
+        let (load, old) =
+            (cpu_time.saturating_sub(before).div_duration_f32(now - at), self.share.part);
+        let part = match busiest {
+            Some(_) if load > BUSY.0 => (old - old / 4).max(LEAST_PART),
+            _ if load < BUSY.1 => old.saturating_add(REGAINED),
+            _ => old,
+        };
+        self.share = Share { part, kept: busiest.filter(|_| part < u8::MAX) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(50);
+
+    fn key(number: u128) -> Id {
+        Id(number.wrapping_mul(0x2545_f491_4f6c_dd1d_9e37_79b9_7f4a_7c15).to_le_bytes())
+    }
+
+    #[test]
+    fn a_gateway_takes_no_key_from_the_start_of_a_pause_until_it_has_rested() {
+        let (mut sharer, start) = (Sharer::new(4 * TICK), Instant::now());
+        let mut beat = |tick: u32| {
+            let before = sharer.share(start + tick * TICK);
+            sharer.beat(start + tick * TICK);
+            assert_eq!(sharer.share(start + tick * TICK), before);
+            before
+        };
+        assert!([0, 1, 5].into_iter().all(|tick| beat(tick) == Share::ALL));
+        assert_eq!((25..200).find(|tick| beat(*tick) == Share::ALL), Some(25 + 20 + 40));
+    }
+
+    /// The keys would fill two cores, and one of them is a fifth of that.
+    #[test]
+    fn a_busy_gateway_leaves_keys_until_it_has_room_and_later_takes_them_back() {
+        let (mut sharer, start, mut cpu_time) = (Sharer::new(TICK), Instant::now(), Duration::ZERO);
+        let mut review = |number: u32, demand: f32| {
+            let (now, share) = (start + number * REVIEW_EVERY, sharer.share(start));
+            assert!(share.takes(key(0), 7));
+            let taken = (1..=1000).filter(|it| share.takes(key(*it), 7)).count() as f32 / 1000.0;
+            let load = demand * (0.2 + 0.8 * taken);
+            cpu_time += REVIEW_EVERY.mul_f32(load.min(1.0));
+            sharer.review(now, cpu_time, Some(key(0)));
+            (load, share)
+        };
+        let busy = Vec::from_iter((0..20).map(|number| review(number, 2.0)));
+        assert!(busy[8..].iter().all(|it| (BUSY.1..BUSY.0).contains(&it.0) && it.1 == busy[8].1));
+        assert_eq!((20..60).map(|number| review(number, 0.4).1).last(), Some(Share::ALL));
+    }
+}
