@@ -58,10 +58,10 @@ Only the `EXEC` of a caller with no name (3.2 s) and ioredis's pipelined writes 
 
 ## A route that grows longer
 
-A client takes added delay for a queue, and its least delay rises by only 1 ms a second. Past the target of 100 ms its limits collapse, which would explain the wide `MGET`s that failed after a jump: `known_issue_a_route_that_grows_much_longer_throttles_its_client`.
+A client takes added delay for a queue, and its least delay rises by only 1 ms a second. Past the target of 100 ms its limits collapse, which would explain the wide `MGET`s that failed after a jump.
 
 A rise of 20 ms a second passed that test, and one client's overload of 90 s, whose queue keeps draining. But a queue that many clients share never drains. In a model of 64, it grew to 595 ms within 15 s, where it stays under 135.
-That risks unknown writes under any overload to spare a rare delay, so it was dropped. Servers that report their own queueing would tell the two apart.
+That risks unknown writes under any overload to spare a rare delay, so it was dropped. Servers that report their own queueing [tell the two apart](queue-or-route.md).
 
 ## Weighed again, and not built
 

@@ -150,6 +150,8 @@ pub enum Event {
     Committed(Result<(), DiskFull>),
     /// An [`Output::Check`] has been run.
     Checked(Checked),
+    /// No request was waiting just now.
+    Idle,
 }
 
 /// What a replica asks of its driver.

@@ -90,6 +90,8 @@ pub struct Replica<S> {
     verifier: Verifier,
     evictions: orders::Evictions,
     next_sweep: Micros,
+    /// When it last had no request waiting, if its driver tells.
+    idle_at: Option<Micros>,
     counters: Counters,
     stopped: bool,
 }
@@ -197,6 +199,7 @@ impl<S: Storage> Machine for Replica<S> {
             }
             Event::Committed(Err(_)) => self.found_disk_full(),
             Event::Checked(checked) => self.checked(checked),
+            Event::Idle => self.idle_at = Some(now.steady),
         }
     }
 

@@ -92,6 +92,7 @@ impl<S: Storage> Replica<S> {
             verifier: Verifier::new(state.map.cluster, seed),
             evictions: Default::default(),
             next_sweep: now.steady,
+            idle_at: None,
             counters: Counters::default(),
             stopped: false,
             next: state.clone(),

@@ -360,10 +360,11 @@ pub enum Reply {
         request: RequestId,
         found: Box<Found>,
     },
-    /// The replica's time of day.
+    /// The replica's time of day, and for how long it has had work waiting. The request has queued there for no longer.
     Clock {
         request: RequestId,
         time: Micros,
+        queue: Micros,
     },
     /// It has reserved the epoch for another draft.
     Reserved {

@@ -83,7 +83,10 @@ impl<M: Machine> EventLoop<'_, '_, M> {
         let mut handle = |machine: &mut M, event| {
             machine.handle(*now.get_or_insert_with(Now::read), event);
         };
-        let polled = self.endpoint.poll(Some(timeout), |event| {
+        if self.endpoint.wait(Some(timeout)).map_err(Exit::Poll)? {
+            handle(&mut self.machine, Event::Idle);
+        }
+        self.endpoint.report(|event| {
             let event = match event {
                 event if self.duplicate_check.intercept(&event) => return,
                 quorate_net::Event::Opened(session, key) => Event::Opened(session, key),
@@ -103,7 +106,6 @@ impl<M: Machine> EventLoop<'_, '_, M> {
             };
             handle(&mut self.machine, event);
         });
-        polled.map_err(Exit::Poll)?;
         if let Some(outcome) = self.disk.outcome()? {
             handle(&mut self.machine, Event::Committed(outcome));
         }

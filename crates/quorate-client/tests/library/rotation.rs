@@ -114,7 +114,7 @@ impl Meddler for CutOff {
         match event {
             Event::Opened(session, key) if key == self.thief => self.session = Some(session),
             Event::Request(session, _) if Some(session) == self.session => {}
-            Event::Committed(_) | Event::Checked(_) => {}
+            Event::Committed(_) | Event::Checked(_) | Event::Idle => {}
             _ => return self.held.push(event),
         }
         replica.handle(now, event);

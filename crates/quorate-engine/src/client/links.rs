@@ -10,6 +10,7 @@ use std::sync::Arc;
 use super::policy::fanout::Fanout;
 use super::policy::flow::Delay;
 use super::policy::ranking::Ranking;
+use super::policy::route::Probe;
 use super::policy::score::PeerScore;
 use super::{Obstacle, Output, Reputation, Tuning};
 use quorate_protocol::allowance::Allowance;
@@ -35,6 +36,7 @@ pub(crate) struct Link {
     pub(crate) answers: Delay,
     pub(crate) votes: Delay,
     pub(crate) deferrals: Delay,
+    pub(crate) probe: Probe,
     pub(crate) session: Option<Session>,
     /// Why the last session ended or was denied, until another works.
     pub(crate) trouble: Option<Obstacle>,
@@ -99,6 +101,7 @@ impl Link {
             answers: Delay::default(),
             votes: Delay::default(),
             deferrals: Delay::default(),
+            probe: Probe::default(),
             session: None,
             trouble: None,
             incarnation: None,

@@ -100,6 +100,7 @@ impl<C: Cipher> Client<C> {
                 answered = link.answers.replied(now, id).then_some(id)
             }
             (Reply::Voted(_), Some(id)) => _ = link.votes.replied(now, id),
+            (Reply::Clock { queue, .. }, Some(id)) => link.hear_queue(now, id, *queue),
             (Reply::Refused { .. }, Some(id)) => {
                 link.answers.refused(id);
                 link.votes.refused(id);

@@ -15,6 +15,7 @@ use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::messages::Ask;
 use quorate_protocol::map::Epoch;
 use quorate_protocol::storage::Storage;
+use quorate_protocol::time::Micros;
 use quorate_protocol::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
 
 fn is_costly(request: &Request) -> bool {
@@ -228,7 +229,8 @@ impl<S: Storage> Replica<S> {
                 self.survey(session, request, &known)
             }
             Request::Clock { request } => {
-                self.sessions.reply(session, Reply::Clock { request, time: self.now.wall });
+                let queue = self.idle_at.map_or(Micros::MAX, |at| self.now.steady - at);
+                self.sessions.reply(session, Reply::Clock { request, time: self.now.wall, queue });
                 Ok(())
             }
             Request::List { request, slots, cursor, with_fingerprints, since } => self.list_ids(

@@ -345,24 +345,61 @@ fn values_come_from_the_clients_own_provider_until_that_fails() {
     );
 }
 
-/// How many gets succeed in the last five of fifteen seconds at a round trip of 160 ms, after one of `before`.
-fn gets_from_afar(before: Micros) -> usize {
-    let mut wired = Wired::new_at(before / 2);
-    wired.delay = 80 * MILLISECOND;
-    for second in 0..15 {
-        wired.ended.retain(|_, _| second > 10);
+/// How many of 2,000 gets succeed within a second, two seconds after the round trip has grown to 250 ms.
+fn gets_from_afar(mut wired: Wired) -> usize {
+    wired.delay = 125 * MILLISECOND;
+    for second in 0..3 {
         (0..2000).for_each(|key| wired.submit(2000 * second + key, Operation::Get));
         wired.run(SECOND);
     }
-    wired.ended.values().filter(|it| it.is_ok()).count()
+    wired.ended.range(4000..).filter(|(_, it)| it.is_ok()).count()
 }
 
-/// The flow controller takes the added delay for a queue, and learns better by a millisecond a second.
 #[test]
-#[should_panic(expected = "the client holds its gets back")]
-fn known_issue_a_route_that_grows_much_longer_throttles_its_client() {
-    assert!(gets_from_afar(160 * MILLISECOND) > 9000);
-    assert!(gets_from_afar(0) > 9000, "the client holds its gets back");
+fn a_route_that_grows_much_longer_throttles_its_client_for_two_seconds_at_most() {
+    assert_eq!(gets_from_afar(Wired::new()), 2000);
+    let mut wired = Wired::new();
+    wired.are_members_busy = true;
+    assert!(gets_from_afar(wired) < 500, "the members' queues were taken for distance");
+}
+
+#[test]
+fn a_liar_cannot_pass_off_a_route_as_a_queue_or_a_queue_as_a_route() {
+    for (are_members_busy, lie) in [(false, Micros::MAX), (true, 0)] {
+        let mut wired = Wired::new();
+        wired.are_members_busy = are_members_busy;
+        wired.tamper = Box::new(move |member, replies| {
+            for reply in replies {
+                if let (0, Reply::Clock { queue, .. }) = (member, reply) {
+                    *queue = lie;
+                }
+            }
+        });
+        assert_eq!(gets_from_afar(wired) < 500, are_members_busy);
+    }
+}
+
+/// The member at the client's own provider stalls for 200 ms, and is then quick again.
+#[test]
+fn values_do_not_come_from_a_member_that_stalls_now_and_then() {
+    let mut wired = Wired::new();
+    let provider = wired.client.map().nodes.values().nth(3).unwrap().provider.clone();
+    wired.client.set_provider(Some(provider));
+    let is_asked = |wired: &mut Wired, rounds, speed| {
+        (wired.last_lost, wired.down.speeds[3]) = (None, speed);
+        for _ in 0..rounds {
+            wired.submit(wired.group.now as usize, Operation::Get);
+            wired.run(2 * STEP);
+        }
+        wired.last_lost.is_some()
+    };
+    is_asked(&mut wired, 8, 0);
+    is_asked(&mut wired, 20, usize::MAX);
+    wired.is_lost = |member, it| {
+        member == 3 && matches!(it, Request::Lookup { values: (start, end), .. } if start < end)
+    };
+    assert!(!is_asked(&mut wired, 10, usize::MAX), "it was trusted again at once");
+    assert!(is_asked(&mut wired, 400, usize::MAX), "it is never trusted again");
 }
 
 /// A client learns the size of a value only as that arrives, and a member's replies come in order.

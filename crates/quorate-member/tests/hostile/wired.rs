@@ -60,6 +60,8 @@ pub struct Wired {
     pub callers: Vec<Caller>,
     /// Each way.
     pub delay: Micros,
+    /// Whether the members say that the delay is a queue of theirs.
+    pub are_members_busy: bool,
     pub up: Way<Request>,
     pub down: Way<Reply>,
     /// Which requests are lost, given their member.
@@ -98,6 +100,7 @@ impl Wired {
             group,
             callers,
             delay,
+            are_members_busy: false,
             up: Way::new(),
             down: Way::new(),
             is_lost: |_, _| false,
@@ -169,6 +172,9 @@ impl Wired {
                     _ => {}
                 }
             }
+            (0..4)
+                .filter(|_| !self.are_members_busy)
+                .for_each(|at| self.group.tell(at, quorate_member::Event::Idle));
             for (member, request) in self.up.step(now.steady) {
                 request.into_iter().for_each(|it| self.group.send(self.callers[member], it));
             }

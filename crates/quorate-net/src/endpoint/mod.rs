@@ -41,6 +41,8 @@ const LISTENER: u64 = 0;
 /// How long a closed session has to take its last replies.
 const LINGER: Duration = Duration::from_secs(2);
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+/// A wait that finds something ready is quicker than this.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(30);
 /// Reading this many bytes from a caller uses as much of a turn as one request does.
 const BYTES_PER_REQUEST: u64 = 4 << 10;
 
@@ -214,8 +216,13 @@ impl Endpoint {
     pub fn poll(
         &mut self,
         timeout: Option<Duration>,
-        mut handler: impl FnMut(Event),
+        handler: impl FnMut(Event),
     ) -> io::Result<()> {
+        self.wait(timeout).map(|_| self.report(handler))
+    }
+
+    /// The first half of a poll. Returns whether it slept, for lack of anything to report.
+    pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<bool> {
         let now = Instant::now();
         let busy = !self.ready.regulars.is_empty() || self.is_crowded() || !self.ended.is_empty();
         let wakes = [
@@ -235,6 +242,11 @@ impl Endpoint {
         })?;
 
         self.woke = Instant::now();
+        Ok(!busy && timeout != Some(Duration::ZERO) && self.woke - now >= SHORTEST_SLEEP)
+    }
+
+    /// The second half of a poll.
+    pub fn report(&mut self, mut handler: impl FnMut(Event)) {
         // Each queue has its own budget, so that neither can starve the other.
         self.ready.regulars.take_arrivals();
         self.ready.crowd.take_arrivals();
@@ -250,7 +262,6 @@ impl Endpoint {
         self.accept(now);
         self.dial(now);
         self.ended.drain(..).for_each(handler);
-        Ok(())
     }
 
     /// Lets a session pass the crowd for a moment, since the crowd waits for it.

@@ -301,7 +301,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("usage", Reply::Usage { request, namespaces: vec![usage] }),
         ("revoked", Reply::Revoked { request, revocations: vec![revocation()] }),
         ("survey", Reply::Survey { request, clock: 20, reports }),
-        ("clock", Reply::Clock { request, time: 20 }),
+        ("clock", Reply::Clock { request, time: 20, queue: 21 }),
         ("revocations", Reply::Revocations(vec![revocation()])),
         ("pong", Reply::Pong),
         ("new-facts", Reply::NewFacts),

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use super::bandwidth::{Bandwidth, LARGE};
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
 use super::pacing::{Parts, Timetable};
+use super::route::Route;
 use crate::client::context::Context;
 use crate::client::jobs::JobId;
 use crate::client::ops::lookup::{Lookup, Readers, Wanted};
@@ -93,6 +94,7 @@ struct Lane {
 pub(crate) struct Queue {
     pub(crate) flow: Flow,
     pub(crate) bandwidth: Bandwidth,
+    pub(super) route: Route,
     timetable: Timetable,
     reads: VecDeque<Waiting>,
     /// The small writes, and the large ones.
@@ -106,9 +108,9 @@ pub(crate) struct Queue {
 
 impl Default for Queue {
     fn default() -> Self {
-        let (timetable, reads, lanes, repeats, requests, is_overloaded) = Default::default();
+        let (route, timetable, reads, lanes, repeats, requests, is_overloaded) = Default::default();
         let (flow, bandwidth) = (Flow::new(), Bandwidth::default());
-        Self { flow, bandwidth, timetable, reads, lanes, repeats, requests, is_overloaded }
+        Self { flow, bandwidth, route, timetable, reads, lanes, repeats, requests, is_overloaded }
     }
 }
 
@@ -271,6 +273,10 @@ impl<C: Cipher> Client<C> {
     /// Does that for one group. Returns its queueing delay if pacing holds anything back.
     fn dispatch_to(&mut self, group: GroupId, host: &mut dyn Host) -> Option<Micros> {
         let now = self.cx.now.steady;
+        if let Some(until) = self.review_route(group) {
+            self.next_departure = self.next_departure.min(until);
+            return None;
+        }
         let members = 3 * self.cx.faults() + 1;
         let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
         queue.flow.expire(now);

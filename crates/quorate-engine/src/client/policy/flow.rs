@@ -28,11 +28,13 @@ const FREE_QUEUEING: Micros = 5 * MILLISECOND;
 const LONGEST_PACE: Micros = 300 * MILLISECOND;
 /// An update waits in a queue six times, so a short timeout needs a target this many times shorter.
 const QUEUES_A_TIMEOUT: Micros = 16;
-/// A least delay may rise by one part in this many of the time that passes, so that a longer route is
-/// learned.
+/// A least delay may rise by one part in this many of the time that passes, so that a slightly longer
+/// [route](super::route) is learned.
 const DRIFT: Micros = 1000;
 /// A reply counts as arriving for this long after its last bytes.
 const LONGEST_LULL: Micros = 500 * MILLISECOND;
+/// How long it takes a member to live down one late reply.
+const WORST_FADES: Micros = 2 * SECOND;
 /// How many unanswered requests are timed for one member.
 const MAX_OWED: usize = 256;
 
@@ -41,6 +43,8 @@ const MAX_OWED: usize = 256;
 pub(crate) struct Delay {
     least: Micros,
     smoothed: Micros,
+    /// The longest of late, as of the last reply.
+    worst: Micros,
     heard: Option<Micros>,
     /// When the first and the last bytes came of a reply that is unfinished.
     arriving: Option<(Micros, Micros)>,
@@ -87,6 +91,8 @@ impl Delay {
 
     pub(crate) fn sample(&mut self, now: Micros, delay: Micros) {
         let delay = delay.min(LONGEST_DELAY);
+        let faded = self.heard.map_or(0, |then| WORST_FADES.min(now - then));
+        self.worst = delay.max(self.worst - (self.worst * faded).div_ceil(WORST_FADES));
         (self.least, self.smoothed) = match self.heard.replace(now) {
             None => (delay, delay),
             // The end of an outage shows at once.
@@ -96,6 +102,17 @@ impl Delay {
                 (3 * self.smoothed + delay) / 4,
             ),
         };
+    }
+
+    /// Takes in a route that has grown by so much.
+    pub(crate) fn lengthen(&mut self, longer: Micros) {
+        self.least = LONGEST_DELAY.min(self.least + longer);
+        self.smoothed = self.smoothed.max(self.least);
+    }
+
+    /// Whether it owes no reply, and none is arriving.
+    pub(crate) fn is_idle(&self, now: Micros) -> bool {
+        self.owed.is_empty() && self.arriving_for(now).is_none()
     }
 
     pub(crate) fn least(&self) -> Micros {
@@ -110,6 +127,11 @@ impl Delay {
     pub(crate) fn current(&self, now: Micros) -> Micros {
         let waited = self.owed.front().map_or(0, |(_, sent)| now - sent);
         self.smoothed.max(waited.min(LONGEST_DELAY))
+    }
+
+    /// The most that it has lately queued. A member that stalls now and then is quick in between.
+    pub(crate) fn worst_queueing(&self, now: Micros) -> Micros {
+        self.worst.max(self.current(now)).saturating_sub(self.least)
     }
 
     /// The part of that which is not distance.
@@ -143,13 +165,15 @@ impl Signal {
 struct Limit {
     begun: usize,
     most: usize,
+    /// What that was when the queues were last short enough.
+    when_calm: usize,
     /// The most that have been under way together since the last adjustment.
     peak: usize,
 }
 
 impl Limit {
     fn new() -> Self {
-        Self { begun: 0, most: FULL_BATCH, peak: 0 }
+        Self { begun: 0, most: FULL_BATCH, when_calm: FULL_BATCH, peak: 0 }
     }
 
     fn room(&self) -> usize {
@@ -170,6 +194,9 @@ impl Limit {
         if self.was_reached() {
             let factor = (target as f64 / queueing.max(1) as f64).clamp(0.5, 1.25);
             self.most = (self.most as f64 * factor) as usize + self.most.isqrt();
+        }
+        if queueing <= target {
+            self.when_calm = self.most;
         }
         self.peak = self.begun;
     }
@@ -254,6 +281,13 @@ impl Flow {
 
     pub(crate) fn queueing(&self) -> Micros {
         self.queueing
+    }
+
+    /// Undoes the cuts that it has made for a queue which has proved to be distance.
+    pub(crate) fn restore(&mut self) {
+        for limit in [&mut self.operations, &mut self.writes] {
+            limit.most = limit.most.max(limit.when_calm);
+        }
     }
 
     pub(crate) fn writes_begun(&self) -> usize {

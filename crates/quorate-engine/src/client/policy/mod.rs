@@ -10,4 +10,5 @@ pub(super) mod inflow;
 pub(super) mod pacing;
 pub(super) mod ranking;
 pub(super) mod retention;
+pub(super) mod route;
 pub(super) mod score;

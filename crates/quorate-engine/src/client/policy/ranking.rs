@@ -13,6 +13,8 @@ use quorate_protocol::time::{MILLISECOND, Micros};
 const CATCHING_UP: Micros = 250 * MILLISECOND;
 /// The members' queues differ by several times the usual one, so the last get this many more.
 const QUEUES_OF_SLACK: Micros = 8;
+/// A member *straggles* if it has lately queued for this many times as long as the middle one, and this much more.
+const STRAGGLING: (Micros, Micros) = (3, 20 * MILLISECOND);
 
 #[derive(Default)]
 pub(crate) struct Ranking {
@@ -22,6 +24,8 @@ pub(crate) struct Ranking {
     trusted: usize,
     /// How many of those are asked for values.
     sources: usize,
+    /// Whether one of the best 2f+1 straggles, so that the others are worth asking too.
+    pub(crate) needs_straggler: bool,
     pub(crate) signal: Signal,
     /// The usual time in which the best 2f+1 answer.
     pub(crate) latency: Micros,
@@ -34,7 +38,7 @@ pub(crate) struct Ranking {
 }
 
 /// The value that f others exceed. Liars can't move it outside the honest members' range.
-fn past_liars(values: impl Iterator<Item = Micros>, map: &Map) -> Micros {
+pub(super) fn past_liars(values: impl Iterator<Item = Micros>, map: &Map) -> Micros {
     let mut values: SmallVec<[Micros; 16]> = values.collect();
     values.sort_unstable_by(|a, b| b.cmp(a));
     values.get(map.faults()).copied().unwrap_or_default()
@@ -64,6 +68,7 @@ impl Ranking {
         let latency = answers().map(|delay| delay.smoothed()).max().unwrap_or(0);
         let queueing = past_liars(answers().map(|d| d.smoothed().saturating_sub(d.least())), map);
         let distance = past_liars(answers().map(|delay| delay.least()), map);
+        let middle = past_liars(answers().map(|delay| delay.worst_queueing(now)), map);
         let slack = tuning.min_hedge + QUEUES_OF_SLACK * queueing + distance / 8;
 
         let bar = best.last().map_or(0, |&(score, _)| score);
@@ -77,11 +82,23 @@ impl Ranking {
         let is_local = |place: &usize| {
             provider.is_some_and(|it| it == map.nodes[&links[*place].node].provider)
         };
-        places[..trusted].sort_by_key(|place| !is_local(place));
-        let local = places[..trusted].partition_point(is_local);
+        // Beside f liars a quorum may need a straggler's fingerprints, but no get need wait for its values.
+        let is_prompt = |place: &usize| {
+            links[*place].answers.worst_queueing(now) <= STRAGGLING.0 * middle + STRAGGLING.1
+        };
+        places[..trusted].sort_by_key(|place| (!is_prompt(place), !is_local(place)));
+        let prompt = places[..trusted].partition_point(is_prompt);
+        let local = places[..prompt].partition_point(is_local);
+        let needs_straggler = prompt < trusted.min(map.quorum());
+        let sources = match (local, prompt) {
+            (1.., _) => local,
+            (0, 1..) if needs_straggler => prompt,
+            _ => places.len(),
+        };
         Self {
             trusted,
-            sources: map.quorum().min(if local > 0 { local } else { places.len() }),
+            sources: map.quorum().min(sources),
+            needs_straggler,
             places,
             signal: Signal {
                 round_trip: of_group(&|link| link.answers.current(now)),
@@ -101,7 +118,7 @@ impl Ranking {
         self.latency + self.slack
     }
 
-    /// The members to ask for values: the trusted ones at the client's own provider, or else the best 2f+1.
+    /// The members to ask for values: the trusted ones at the client's own provider, or else the best 2f+1. None straggles.
     pub(crate) fn sources(&self) -> &[usize] {
         &self.places[..self.sources]
     }

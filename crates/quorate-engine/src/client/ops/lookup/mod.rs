@@ -122,7 +122,10 @@ impl Lookup {
             (ids[number], readers[number]) = (read.id, read.readers);
             open.push(number as u16);
         }
-        let is_large = prepare.is_none() && best.len() == quorum && ids.len() >= large_lookup;
+        let is_large = prepare.is_none()
+            && best.len() == quorum
+            && ids.len() >= large_lookup
+            && !ranking.needs_straggler;
         let best = if is_large { best.into() } else { SmallVec::new() };
         let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
         let blind = (ids.len() - valued) as u16;
