@@ -135,7 +135,7 @@ impl Pager {
         let wanted = names.clone().find(|name| turns.is_wanted(name));
         let crowd = names.find_map(move |name| turns.crowd(name));
         match (wanted, crowd) {
-            (Some(name), _) => lock(plan).take_turn(client, name),
+            (Some(name), _) => lock(plan).take_turn(client, name, false),
             (None, Some(crowd)) => self.join(crowd),
             (None, None) => {}
         }

@@ -98,9 +98,10 @@ impl Plan {
         missing.zip(slots).for_each(|(it, slot)| it.slot = Some(slot));
     }
 
-    /// Makes it the call that spills this key, unless another is.
-    pub(super) fn take_turn(&mut self, client: &Client, name: &[u8]) {
-        self.turns.extend(Turn::take(client, name, !self.is_interactive));
+    /// Makes it the call that spills this key, unless another is. One that `is_admitted` has just left an attempt
+    /// for a small spill, and must not wait in line again for that.
+    pub(super) fn take_turn(&mut self, client: &Client, name: &[u8], is_admitted: bool) {
+        self.turns.extend(Turn::take(client, name, (!self.is_interactive, is_admitted)));
     }
 
     pub(super) fn has_turn(&self) -> bool {
@@ -155,7 +156,7 @@ impl Plan {
                 lock(&client.lists().turns).want(key.name);
                 continue;
             } else if is_new || is_urgent {
-                self.take_turn(client, key.name);
+                self.take_turn(client, key.name, !self.is_update && !is_urgent);
             }
             // A call that has a turn waits for none, so no two wait for each other.
             if is_urgent && !self.has_turn() && !self.is_interactive {

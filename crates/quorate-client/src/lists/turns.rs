@@ -94,6 +94,16 @@ impl Turns {
         Some(Wait { spill, crowd })
     }
 
+    /// Gives whether the turn has priority, if it was free.
+    fn take(&mut self, name: &[u8], (is_prompt, is_admitted): (bool, bool)) -> Option<bool> {
+        match &mut self.key(name).state {
+            State::Taken(_) => return None,
+            state => *state = State::Taken(is_prompt.then(Vec::new)),
+        }
+        self.taken += usize::from(!is_admitted);
+        Some(is_admitted || self.taken <= MOST_TAKEN)
+    }
+
     fn key(&mut self, name: &[u8]) -> &mut Key {
         if self.keys.len() == self.keys.capacity() {
             let now = Now::read().steady;
@@ -113,28 +123,38 @@ pub(super) struct Turn {
     client: Client,
     pub(super) name: Vec<u8>,
     began: Micros,
-    /// Whether it is one of so few that they can all pass the calls that wait.
+    /// Whether its call has waited in line already, and so is not counted.
+    is_admitted: bool,
+    /// Whether it passes the calls that wait. Of those that are counted, only a few do.
     pub(super) has_priority: bool,
 }
 
 impl Turn {
     /// `None` if another call has it. Others wait only for a call that `is_prompt`.
-    pub(super) fn take(client: &Client, name: &[u8], is_prompt: bool) -> Option<Self> {
-        let mut turns = lock(&client.lists().turns);
-        match &mut turns.key(name).state {
-            State::Taken(_) => return None,
-            state => *state = State::Taken(is_prompt.then(Vec::new)),
-        }
-        turns.taken += 1;
-        let (began, has_priority) = (Now::read().steady, turns.taken <= MOST_TAKEN);
-        Some(Self { client: client.clone(), name: name.into(), began, has_priority })
+    pub(super) fn take(
+        client: &Client,
+        name: &[u8],
+        (is_prompt, is_admitted): (bool, bool),
+    ) -> Option<Self> {
+        let has_priority = lock(&client.lists().turns).take(name, (is_prompt, is_admitted))?;
+        let (client, began) = (client.clone(), Now::read().steady);
+        Some(Self { client, name: name.into(), began, is_admitted, has_priority })
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         let (now, mut turns) = (Now::read().steady, lock(&self.client.lists().turns));
-        turns.taken -= 1;
+        turns.taken -= usize::from(!self.is_admitted);
         turns.key(&self.name).state = State::RestsUntil(now + REST.0 * (now - self.began));
     }
+}
+
+#[test]
+fn the_spills_of_many_transactions_wait_in_no_line_and_leave_room_for_those_of_updates() {
+    let mut turns = Turns::default();
+    assert!((0..999u32).all(|key| turns.take(&key.to_le_bytes(), (true, true)) == Some(true)));
+    assert!(turns.is_free(b"k", 0, true) && !turns.is_free(&[0; 4], 0, false));
+    let passing = (0..99).filter(|key| turns.take(&[*key], (true, false)) == Some(true)).count();
+    assert!(passing == MOST_TAKEN && !turns.is_free(b"key", 0, true));
 }
