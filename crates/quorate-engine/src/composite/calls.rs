@@ -41,6 +41,8 @@ pub(super) struct Slot {
     pub(super) decider: Decider,
     pub(super) waker: Option<Waker>,
     pub(super) is_left: bool,
+    /// The length of the plaintext that its function was last shown.
+    pub(super) bytes_shown: usize,
     has_ended: bool,
     permit: Option<Permit>,
     result: Option<Ended>,
@@ -152,8 +154,8 @@ impl Calls {
 
     /// Gives the slot for a call that is about to be [pushed](Self::push).
     pub(super) fn open(&mut self, decider: Decider) -> usize {
-        let (waker, is_left, has_ended, permit, result) = Default::default();
-        self.slots.insert(Slot { decider, waker, is_left, has_ended, permit, result })
+        let (waker, is_left, bytes_shown, has_ended, permit, result) = Default::default();
+        self.slots.insert(Slot { decider, waker, is_left, bytes_shown, has_ended, permit, result })
     }
 
     /// Nobody waits for the slot's result any longer.
@@ -236,8 +238,9 @@ impl Calls {
         if let Some(permit) = own.permit {
             self.lanes.entry(permit.group).or_default().running -= 1;
             if let (Ok(success), true) = (&result, permit.is_sample) {
-                let mean = self.value_bytes.map(|mean| (7 * mean + success.bytes_read()) / 8);
-                self.value_bytes = mean.or(Some(success.bytes_read()));
+                let bytes = success.bytes_read().max(own.bytes_shown);
+                self.value_bytes =
+                    Some(self.value_bytes.map_or(bytes, |mean| (7 * mean + bytes) / 8));
             }
         }
         if own.is_left {

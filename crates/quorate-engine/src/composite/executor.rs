@@ -433,12 +433,14 @@ impl Executor {
     fn end(&mut self, token: Token, waiter: Waiter, ended: Ended) {
         let Handle { shared, .. } = &self.handle;
         let answer = match waiter {
-            Waiter::Get(id, timing) => match ended.map(read::conclude) {
-                Ok(Ok(answer)) => answer,
-                Ok(Err(first)) => {
-                    return self
-                        .go_on(token, read::go_on(timing.resumed(&self.handle), id, *first));
-                }
+            Waiter::Get(id, timing) => match ended {
+                Ok(mut first) => match read::conclude(&mut first) {
+                    Some(answer) => Ok(answer),
+                    None => {
+                        return self
+                            .go_on(token, read::go_on(timing.resumed(&self.handle), id, first));
+                    }
+                },
                 Err(failure) => Err(failure.into()),
             },
             Waiter::Update(writer) => match writer.conclude(ended) {
@@ -450,6 +452,7 @@ impl Executor {
         shared.answers.borrow_mut().push((token, answer));
     }
 
+    #[inline(never)]
     fn go_on(&self, token: Token, call: impl Future<Output = Result<Answer, Error>> + 'static) {
         let shared = self.handle.shared.clone();
         self.handle
@@ -458,7 +461,8 @@ impl Executor {
 
     /// The calls that have ended since it was last asked.
     pub fn answers(&mut self) -> Vec<(Token, Result<Answer, Error>)> {
-        self.handle.shared.answers.take()
+        let answers = &mut *self.handle.shared.answers.borrow_mut();
+        std::mem::replace(answers, Vec::with_capacity(answers.len()))
     }
 
     fn run_tasks(&mut self) {
@@ -523,8 +527,9 @@ impl Host for Executor {
                 _ => unreachable!("no other call is hosted"),
             },
             Some(slot) => {
-                let Slot { decider, is_left, waker, .. } =
+                let Slot { decider, is_left, waker, bytes_shown, .. } =
                     &mut self.handle.shared.calls.borrow_mut().slots[slot];
+                *bytes_shown = turn.found.bytes().map_or(0, <[u8]>::len);
                 match decider {
                     Decider::Task(exchange) => {
                         return exchange.decide(turn, *is_left, waker.as_ref());

@@ -3,19 +3,18 @@
 //! Most writes give it at once. A get goes on only if it has found an intent, or a deadline that may have
 //! passed.
 
-use bytes::Bytes;
 use futures_util::future::join_all;
 
 use super::call::{Answer, Name};
 use super::executor::{Handle, Spawned, Spawner};
-use super::transaction::read_through;
+use super::transaction::{at_once, read_through};
 use crate::changes::Reading;
 use crate::client::{Operation, Success};
 use crate::envelope::Space;
-use crate::error::{Error, Reason};
-use crate::transactions::plaintext::Plaintext;
+use crate::error::Error;
+use crate::transactions::plaintext::Unlocked;
 use crate::transactions::seen;
-use crate::transactions::version::{Body, Version};
+use crate::transactions::version::Version;
 use quorate_protocol::record::{self, Id};
 use quorate_protocol::time::Micros;
 
@@ -26,40 +25,21 @@ fn answer(version: Version, public: record::Version, bare: Answer) -> Answer {
     Answer { content: content.map(|it| it.map(Vec::from)), version: Some(public), ..bare }
 }
 
-/// Takes the result of a get's first read, and gives that back if the get must [go on](go_on).
-pub(super) fn conclude(mut first: Success) -> Result<Result<Answer, Error>, Box<Success>> {
-    let source = first.source.expect("a get has a source");
-    let found = |version: Version, bare| {
-        let public = seen::public(&version, version.content.is_some(), source.watermark);
-        Ok(Ok(answer(version, public, bare)))
-    };
-    let Some(plaintext) = first.found.take().map(Bytes::from) else {
-        return found(
-            Version::missing(source.missing_under.unwrap_or_default()),
-            Answer::default(),
-        );
-    };
-    let decoded = Plaintext::decode(&plaintext, source.origin);
-    let Some((space, name, body)) =
-        decoded.map(|it| (it.space, Name::from_slice(&it.name), it.body))
-    else {
-        return Ok(Err(Error::NotApplied(Reason::Malformed)));
-    };
-    let bytes_read = plaintext.len();
-    let bare = |name| Answer { name: Some((space, name)), bytes_read, ..Answer::default() };
-    let is_ahead = |deadline| first.times.is_some_and(|times| times.is_before(deadline));
-    match body {
-        _ if space != Space::User => Ok(Ok(bare(name))),
-        Body::Plain(version) if version.deadline().is_none_or(is_ahead) => {
-            drop(plaintext);
-            found(version, bare(name))
-        }
-        body => {
-            drop(body);
-            first.found = Some(plaintext.into());
-            Err(Box::new(first))
-        }
+/// Takes the answer out of a get's first read, unless the get must [go on](go_on).
+pub(super) fn conclude(first: &mut Success) -> Option<Answer> {
+    let (Unlocked { space, name, stamp, content }, bytes_read) =
+        (at_once(first)?, first.bytes_read());
+    let name = first.found.is_some().then(|| (space, Name::from_slice(name)));
+    if space != Space::User {
+        return Some(Answer { name, bytes_read, ..Answer::default() });
     }
+    let version =
+        Some(seen::public_stamp(stamp, content.is_some(), first.source.as_ref()?.watermark));
+    let content = content.zip(first.found.take()).map(|(content, mut plaintext)| {
+        plaintext.truncate(content.bytes as usize);
+        content.map(|_| plaintext)
+    });
+    Some(Answer { name, content, version, bytes_read, ..Answer::default() })
 }
 
 pub(super) async fn go_on(handle: Handle, id: Id, first: Success) -> Result<Answer, Error> {

@@ -146,6 +146,11 @@ impl Attempt {
         Some((ballot, Intent { id: self.id, old, new, premises: self.premises.as_stored() }))
     }
 
+    /// Whether its intent for the key has been saved.
+    pub fn has_locked(&self, key: Id) -> bool {
+        self.place(key).is_some() && !self.pending.contains(&key)
+    }
+
     fn place(&self, key: Id) -> Option<usize> {
         self.locks.binary_search_by_key(&key, |lock| lock.key).ok()
     }

@@ -3,7 +3,7 @@
 //! It is the values, the name, the fields, zeros up to a size class, the offset of the fields in four
 //! bytes, and the format. The value comes first so that a get can hand over the decrypted buffer. An
 //! intent holds only once the bytes that its two values share. A stamp is left out if it is the
-//! *origin*, the ballot of encryption, which identity writes keep.
+//! *origin*, the ballot of encryption, which identity writes keep, or the ballot just below that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -42,10 +42,27 @@ pub struct Plaintext<N = Bytes> {
     pub body: Body,
 }
 
+/// What a plaintext that is no intent says of its key. It borrows the name, and copies no value.
+pub(crate) struct Unlocked<'a> {
+    pub(crate) space: Space,
+    pub(crate) name: &'a [u8],
+    pub(crate) stamp: Stamp,
+    /// It has the length of the value, with which the plaintext begins.
+    pub(crate) content: Option<Content<u32>>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum StoredStamp {
+    Origin,
+    Other(Stamp),
+    /// The ballot just below the origin. Tidying usually takes the step after its intent's.
+    Previous,
+}
+
 /// A version, with its value's length in place of the value.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Outline {
-    stamp: Option<Stamp>,
+    stamp: StoredStamp,
     content: Option<Content<u32>>,
     extras: Extras,
 }
@@ -104,7 +121,11 @@ fn value(version: &Version) -> &[u8] {
 impl Outline {
     fn of(version: &Version, origin: Ballot) -> Self {
         let content = version.content.as_ref().map(|it| with_bytes(it, it.bytes.len() as u32));
-        let stamp = Some(version.stamp).filter(|stamp| *stamp != Stamp::Written(origin));
+        let stamp = match version.stamp {
+            Stamp::Written(ballot) if ballot == origin => StoredStamp::Origin,
+            Stamp::Written(ballot) if ballot == origin.previous() => StoredStamp::Previous,
+            other => StoredStamp::Other(other),
+        };
         let (annotation, is_shared) = (version.annotation.to_vec(), version.is_deadline_shared);
         let extras = match version.script_time {
             Some(time) => Extras::Timed(annotation, is_shared, time),
@@ -114,12 +135,20 @@ impl Outline {
         Self { stamp, content, extras }
     }
 
+    fn stamp(&self, origin: Ballot) -> Stamp {
+        match self.stamp {
+            StoredStamp::Origin => Stamp::Written(origin),
+            StoredStamp::Other(stamp) => stamp,
+            StoredStamp::Previous => Stamp::Written(origin.previous()),
+        }
+    }
+
     /// Takes its value from the front of `values`.
     fn fill(self, values: &mut Bytes, origin: Ballot) -> Option<Version> {
         let length = self.content.map_or(0, |content| content.bytes as usize);
         let bytes = (length <= values.len()).then(|| values.split_to(length))?;
         let content = self.content.map(|content| with_bytes(&content, bytes));
-        let stamp = self.stamp.unwrap_or(Stamp::Written(origin));
+        let stamp = self.stamp(origin);
         let (annotation, is_deadline_shared, script_time) = match self.extras {
             Extras::None => Default::default(),
             Extras::Untimed(annotation, is_shared) => (annotation, is_shared, None),
@@ -135,6 +164,44 @@ impl Outline {
     }
 }
 
+impl Fields {
+    /// Also gives the space, and the values and the name.
+    fn of(plaintext: &[u8]) -> Option<(Self, Space, &[u8])> {
+        let (padded, &[a, b, c, d, FORMAT]) = plaintext.split_last_chunk()? else { return None };
+        let (front, mut rest) =
+            padded.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
+        let fields = Self::deserialize(&mut rest).ok()?;
+        let space = *[Space::User, Space::Status, Space::Receipt].get(usize::from(fields.space))?;
+        Some((fields, space, front))
+    }
+}
+
+impl<'a> Unlocked<'a> {
+    /// It gives nothing for an intent, for an earlier format, and where [`Plaintext::decode`] would not.
+    pub(crate) fn of(plaintext: &'a [u8], origin: Ballot) -> Option<Self> {
+        let (Fields { version, lock: Lock::None, .. }, space, front) = Fields::of(plaintext)?
+        else {
+            return None;
+        };
+        let length = version.content.map_or(0, |content| content.bytes as usize);
+        let (name, stamp) = (front.get(length..)?, version.stamp(origin));
+        let annotation = match &version.extras {
+            Extras::None => 0,
+            Extras::Untimed(annotation, _) | Extras::Timed(annotation, ..) => annotation.len(),
+        };
+        (name.len() <= MAX_NAME && fits(length, annotation)).then_some(Self {
+            space,
+            name,
+            stamp,
+            content: version.content,
+        })
+    }
+}
+
+fn fits(value: usize, annotation: usize) -> bool {
+    value <= MAX_VALUE && annotation <= MAX_ANNOTATION
+}
+
 fn size_class(length: usize) -> usize {
     match length {
         ..=LARGEST_PLAIN => quorate_protocol::padding::padded(length),
@@ -145,8 +212,7 @@ fn size_class(length: usize) -> usize {
 impl<N: AsRef<[u8]>> Plaintext<N> {
     /// Whether a client may write it. No other is read, since a backup that held it could not be restored.
     pub fn is_within_limits(&self) -> bool {
-        let fits =
-            |it: &Version| value(it).len() <= MAX_VALUE && it.annotation.len() <= MAX_ANNOTATION;
+        let fits = |it: &Version| fits(value(it).len(), it.annotation.len());
         self.name.as_ref().len() <= MAX_NAME
             && match &self.body {
                 Body::Plain(version) | Body::OldIntent(_, version) => fits(version),
@@ -205,10 +271,7 @@ impl Plaintext {
     }
 
     fn decode_own(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
-        let (padded, &[a, b, c, d, _]) = plaintext.split_last_chunk()?;
-        let (front, mut rest) =
-            padded.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
-        let Fields { space, version, lock } = Fields::deserialize(&mut rest).ok()?;
+        let (Fields { version, lock, .. }, space, front) = Fields::of(plaintext)?;
         let mut front = plaintext.slice_ref(front);
         let version = version.fill(&mut front, origin)?;
         let body = match lock {
@@ -230,8 +293,7 @@ impl Plaintext {
                 Body::Intent(Box::new(Intent { id, old: version, new, premises }))
             }
         };
-        let spaces = [Space::User, Space::Status, Space::Receipt];
-        Some(Self { space: *spaces.get(usize::from(space))?, name: front, body })
+        Some(Self { space, name: front, body })
     }
 
     fn decode_earlier(plaintext: &Bytes, origin: Ballot) -> Option<Self> {

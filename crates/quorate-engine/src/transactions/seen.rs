@@ -66,8 +66,12 @@ impl Seen {
 /// The *public version*, which is what a caller keeps of a read. It is the stamp. That of a missing key
 /// is the watermark rounded down, and the horizon rounded up.
 pub fn public(version: &Version, is_live: bool, watermark: Ballot) -> record::Version {
+    public_stamp(version.stamp, is_live, watermark)
+}
+
+pub(crate) fn public_stamp(stamp: Stamp, is_live: bool, watermark: Ballot) -> record::Version {
     let flag = |is_set, bit| if is_set { bit } else { 0 };
-    match version.stamp {
+    match stamp {
         Stamp::Written(Ballot { era, form, counter, writer, step }) => {
             let step = step | flag(form == Form::Write, HAS_HEADER) | flag(!is_live, NOT_LIVE);
             record::Version { generation: era.0, counter, tag: writer, step }

@@ -42,6 +42,11 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Its last read pass.
+    pub fn into_last(self) -> Vec<Seen> {
+        self.last
+    }
+
     /// Takes a read pass, with the keys in the same order each time. Gives the snapshot, unless it needs
     /// another read pass.
     pub fn add(&mut self, outset: &Outset, found: Vec<Seen>) -> Option<Vec<Seen>> {

@@ -70,6 +70,14 @@ fn the_format_is_pinned() {
 }
 
 #[test]
+fn a_tidied_key_leaves_out_its_stamp() {
+    let (tidied, origin) = (of(Body::Plain(value(1, "old", None))), at(1).next_step().unwrap());
+    let bytes = Bytes::from(tidied.encode(origin));
+    assert_eq!(hex::encode(&bytes), format!("{:0<246}0400000003", "6f6c646b000201010003"));
+    assert_eq!(Plaintext::decode(&bytes, origin), Some(tidied));
+}
+
+#[test]
 fn the_largest_writes_fit_their_bounds() {
     let length = |body| round_trip(&Plaintext { name: vec![1; MAX_NAME].into(), ..of(body) }).len();
     let (old, new) = (large(1, MAX_VALUE), large(2, MAX_VALUE));

@@ -1,8 +1,10 @@
 //! What belongs to one key holds up only the members that claim it, and starves none.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::task::Poll;
 
-use quorate_engine::composite::{Declared, PATIENCE, Spawner};
+use quorate_engine::composite::{Committed, Declared, PATIENCE, Spawned, Spawner};
 use quorate_engine::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
@@ -195,4 +197,65 @@ fn a_race_on_a_watched_key_that_keeps_changing_leaves_no_record() {
 fn known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees() {
     let records = count_records_after_a_race_with_a_watch(2 * SECOND);
     assert_eq!(records, 2, "the conflict has left a record");
+}
+
+/// Starts a transaction that adds one to `hot`, and writes a key of its own.
+fn count(world: &World, client: &Spawner, own: &str) -> Spawned<Option<Committed<()>>> {
+    client.transact_declared(world.deadline(), declare(&format!("hot {own}")), |all| {
+        let count = all[0].as_ref().map_or(0, |content| content.bytes[0]);
+        all.fill(Some(Content::string(vec![count + 1])));
+    })
+}
+
+#[test]
+fn a_hot_key_takes_an_attempt_in_every_second_round_and_is_tidied_only_after_the_last() {
+    let (mut world, client) = with_lifetimes(4, |_| 60 * SECOND);
+    let asks = Rc::new(RefCell::new(Vec::new()));
+    let own = asks.clone();
+    world.hold(move |key, ask| {
+        own.borrow_mut().extend((key == id(Space::User, b"hot")).then_some(ask));
+        false
+    });
+    for payer in 0..120 {
+        drop(count(&world, &client, &format!("k{payer}")));
+        world.pass(MILLISECOND);
+    }
+    world.pass(SECOND);
+    let times = |ask| asks.borrow().iter().filter(|it| **it == ask).count();
+    assert!(times(Ask::Lock) >= 55 && times(Ask::Write) == 1, "{:?}", asks.borrow());
+    assert!(world.stored("hot").unwrap().bytes == [120] && world.entries().is_empty());
+}
+
+/// The second attempt begins while the first commits, and never locks the hot key.
+#[test]
+fn a_key_is_tidied_although_its_next_attempt_is_declined_or_spares_it_or_never_locks() {
+    for case in ["declined", "spared", "held"] {
+        let (mut world, client) = with_lifetimes(4, |_| 60 * SECOND);
+        world.hold(move |key, _| case == "held" && key == id(Space::User, b"k0"));
+        let first = count(&world, &client, "a");
+        world.pass(MILLISECOND);
+        let keys = Vec::from_iter((0..40).map(|key| format!("k{key}"))).join(" ");
+        let write = move |all: &mut [Option<Content>]| _ = all[1].take_if(|_| case != "declined");
+        let wave = client.clone().divisible(true);
+        drop(wave.transact_declared(world.deadline(), declare(&format!("hot {keys}")), write));
+        world.wait(first).unwrap();
+        world.pass(1400 * MILLISECOND);
+        assert_eq!(world.stored("hot").unwrap().bytes, [1], "{case}");
+    }
+}
+
+#[test]
+fn an_attempt_that_follows_an_aborted_commit_builds_on_the_old_value() {
+    let (mut world, client) = with_lifetimes(4, |_| 60 * SECOND);
+    world.hold(|_, ask| ask == Ask::Commit);
+    let first = count(&world, &client, "a");
+    world.pass(10 * MILLISECOND);
+    let second = count(&world, &client, "b");
+    world.put("a", vec![9]);
+    world.pass(2 * PATIENCE);
+    assert!(!world.is_putting("a"), "the put has not aborted the first");
+    world.heal();
+    [first, second].into_iter().for_each(|call| _ = world.wait(call).unwrap());
+    world.pass(SECOND);
+    assert_eq!(world.stored("hot").unwrap().bytes, [2]);
 }

@@ -104,7 +104,7 @@ fn a_crowd_on_one_key_is_refused_as_overload_and_not_admitted_to_wait_for_it() {
     world.round_trip = 50 * MILLISECOND;
     let client = world.client(true, PATIENCE);
     let pay = |payer| world.set(&client, &format!("hot a{payer} b{payer}"), (1, None));
-    let calls = Vec::from_iter((0..8000).map(pay));
+    let calls = Vec::from_iter((0..32_000).map(pay));
     let errors = calls.into_iter().filter_map(|call| world.wait(call).err());
     let timeouts = errors.filter(|error| error.kind() == ErrorKind::Timeout).count();
     assert!(timeouts <= 1536, "{timeouts} timed out, which is over three attempts' worth");
@@ -145,7 +145,7 @@ fn a_transaction_with_priority_passes_a_crowd_that_is_refused() {
     world.round_trip = 50 * MILLISECOND;
     let client = world.client(true, PATIENCE);
     let pay = |payer| world.set(&client, &format!("hot a{payer} b{payer}"), (1, None));
-    let last = Vec::from_iter((0..8000).map(pay)).pop().unwrap();
+    let last = Vec::from_iter((0..32_000).map(pay)).pop().unwrap();
     let spill = world.set(&client.with_priority(true), "hot page", (2, None));
     assert!(world.wait(spill).is_ok() && world.wait(last).is_err());
 }

@@ -104,11 +104,12 @@ impl Admission {
         self.taken >= self.places
     }
 
-    fn advance(&mut self, now: Micros) {
+    /// If a crowd `waits_for_keys`, whoever is let in may first wait for another attempt.
+    fn advance(&mut self, now: Micros, waits_for_keys: bool) {
         // In a standing queue every place would go to one with no time to spare, and a hiccup cut them all off.
         let has_fresh = self.queue.back().is_some_and(|last| !self.lacks(2, last.term, now));
         while let Some(next) = self.queue.front() {
-            let is_refused = self.lacks(1 + u64::from(has_fresh), next.term, now)
+            let is_refused = self.lacks(1 + u64::from(has_fresh || waits_for_keys), next.term, now)
                 || next.commitment.is_given_up();
             if !is_refused && self.is_full() {
                 return;
@@ -144,7 +145,7 @@ impl Places {
         handle.with(|it| {
             let commitment = commitment.clone();
             it.admission.queue.push_back(Waiter { places: count, term, commitment, admitted });
-            it.admission.advance(handle.now().steady);
+            it.admission.advance(handle.now().steady, it.scheduler.has_crowd());
         });
         let Either::Left((Ok(()), _)) = select(admission, handle.sleep_until(term.deadline)).await
         else {
@@ -164,7 +165,7 @@ impl Drop for Places {
     fn drop(&mut self) {
         self.handle.with(|it| {
             it.admission.taken -= self.count;
-            it.admission.advance(self.handle.now().steady);
+            it.admission.advance(self.handle.now().steady, it.scheduler.has_crowd());
         });
     }
 }

@@ -132,6 +132,8 @@ struct Owner {
     handle: Handle,
     began: Now,
     keys: Keys,
+    /// The keys that the scheduler keeps for it.
+    taken: SmallVec<[Id; 8]>,
     groups: SmallVec<[GroupId; 8]>,
     /// How long a group may answer nothing before it counts as stalled.
     longest_silence: Micros,
@@ -167,23 +169,28 @@ struct Deadlines {
 }
 
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
-    let taken = SmallVec::<[_; 8]>::from_iter(members.iter().flat_map(Member::locked));
     let mut owner = Owner::new(&handle, members);
     let result = owner.attempt().await;
     owner.report(&result);
     let (retries, cleanup) = (std::mem::take(&mut owner.retries), owner.cleanup.take());
     let needs =
         SmallVec::<[_; 8]>::from_iter(owner.groups.iter().map(|&group| (group, Need::Writes)));
+    let taken = std::mem::take(&mut owner.taken);
+    // The next attempt on a hot key tidies it, by replacing the intent with its own.
+    let passed_on = owner.keys.iter().filter(|_| matches!(result, Ok(Some(_))) && taken.is_empty());
+    let heirs = handle.with(|it| {
+        passed_on.filter_map(|key| Some((key.id, it.scheduler.heir(&key.id)?))).collect()
+    });
     let longest_silence = { owner }.longest_silence;
     let mut clean_up = pin!(maybe_done(async {
         if let Some(cleanup) = cleanup {
-            _ = clean_up(&in_background(&handle), cleanup).await;
+            _ = clean_up(&in_background(&handle), cleanup, heirs).await;
         }
     }));
-    // The client's next attempt on a key gets the promise that the tidying keeps, which saves it a round.
-    // Beside rivals it must prepare all of its keys at one ballot, or they would wait for each other's turns.
+    // Beside rivals the next attempt waits for the tidying. It must prepare all of its keys at one ballot, or they
+    // would wait for each other's turns.
     let goes_on = pin!(async {
-        if result.is_err() || handle.with(|it| handle.now().steady < it.rivals_until) {
+        if result.is_err() || has_rivals(&handle) {
             groups::until_silent(&handle, &needs, longest_silence).await;
         }
     });
@@ -192,8 +199,15 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
         let round = handle.with(|it| it.pace.round);
         handle.sleep_until(handle.now().steady + 1 + handle.random() % (round + 1)).await;
     }
-    handle.with(|it| it.scheduler.release(&handle, &taken, retries));
+    handle.with(|it| {
+        it.scheduler.release(&handle, &taken, |_| false);
+        it.scheduler.end(&handle, retries);
+    });
     clean_up.await;
+}
+
+fn has_rivals(handle: &Handle) -> bool {
+    handle.with(|it| handle.now().steady < it.rivals_until)
 }
 
 impl Owner {
@@ -207,6 +221,7 @@ impl Owner {
             handle: handle.clone(),
             began: handle.now(),
             keys,
+            taken: members.iter().flat_map(Member::locked).collect(),
             groups,
             longest_silence: handle.with(|it| it.pace.longest_silence(left)),
             patience,

@@ -14,7 +14,7 @@ use futures_util::future::{Either, select};
 use futures_util::{FutureExt, StreamExt};
 
 use super::scheduler::{self, Claim, Ending, Seniority, Shown};
-use super::snapshot::{OPTIMISTIC_PASSES, Seen, back_off, get_all, has_changed};
+use super::snapshot::{OPTIMISTIC_PASSES, Seen, back_off, get_all, has_changed, keys_of};
 use super::{Committed, Declared, check_names, cost};
 use crate::client::Cause;
 use crate::composite::executor::{Handle, Spawned, Spawner};
@@ -288,7 +288,7 @@ impl Transaction {
 }
 
 async fn read(handle: Handle, names: Vec<Name>) -> Result<BTreeMap<Name, Seen>, Error> {
-    let seen = get_all(&handle, &names).await?;
+    let seen = get_all(&handle, &keys_of(&handle, &names)).await?;
     Ok(names.into_iter().zip(seen.into_iter().map(|seen| Shown::from(seen).into())).collect())
 }
 

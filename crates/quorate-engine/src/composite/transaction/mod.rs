@@ -41,8 +41,8 @@ pub use self::declared::DeclaredFn;
 use self::groups::Groups;
 pub use self::interactive::{Kept, Transaction};
 pub use self::notes::Note;
-pub(super) use self::reading::read_through;
 use self::reading::{Checks, Stored};
+pub(super) use self::reading::{at_once, read_through};
 use self::recovery::Sightings;
 pub(super) use self::renewal::renew;
 use self::rivals::Rivals;
@@ -268,7 +268,7 @@ impl Spawner {
     pub fn watch(&self, deadline: Micros, name: Vec<u8>) -> Spawned<Version> {
         self.run((deadline, Error::NotApplied), async move |handle| {
             check_names([&name].into_iter())?;
-            Ok(reading::get(&handle, &name).await?.public())
+            Ok(reading::get(&handle, handle.id(Space::User, &name), &name).await?.public())
         })
     }
 

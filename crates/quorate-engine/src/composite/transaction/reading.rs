@@ -21,11 +21,11 @@ use crate::client::{Decision, Growth, Operation, Success, Times};
 use crate::composite::executor::{Handle, all};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
-use crate::transactions::plaintext::Plaintext;
+use crate::transactions::plaintext::{Plaintext, Unlocked};
 use crate::transactions::reads::{ReadStep, Reader};
 use crate::transactions::seen::{Seen, Source};
 use crate::transactions::status::{AttemptId, Copies, State};
-use crate::transactions::version::{Body, Intent, Premise, Version};
+use crate::transactions::version::{Body, Intent, Premise, Stamp, Version};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
@@ -75,6 +75,19 @@ impl Clock {
     }
 }
 
+/// What a read has found, unless that is an intent or has a deadline which may have passed. The name is empty
+/// if the key has no write.
+pub(in crate::composite) fn at_once(read: &Success) -> Option<Unlocked<'_>> {
+    let source = read.source.as_ref().expect("a get has a source");
+    let Some(plaintext) = &read.found else {
+        let stamp = Stamp::Missing(source.missing_under.unwrap_or_default());
+        return Some(Unlocked { space: Space::User, name: &[], stamp, content: None });
+    };
+    let is_ahead = |deadline| read.times.is_some_and(|times| times.is_before(deadline));
+    Unlocked::of(plaintext, source.origin)
+        .filter(|it| it.content.and_then(|it| it.deadline).is_none_or(is_ahead))
+}
+
 /// A key's write, decoded.
 pub(super) struct Stored {
     name: Name,
@@ -101,6 +114,18 @@ impl Stored {
             Body::OldIntent(..) => Source::OldIntent { has_entry: true },
         };
         Ok(Self { name: Some((space, name)), body, origin, watermark, source })
+    }
+
+    /// Gives the read back unless it is [the answer](at_once).
+    fn seen_at_once(key: Id, read: Success) -> Result<(Name, Seen), Box<Success>> {
+        if at_once(&read).is_none() {
+            return Err(Box::new(read));
+        }
+        let Ok(Self { name, body: Body::Plain(version), watermark, source, .. }) = Self::of(read)
+        else {
+            unreachable!("it is unlocked");
+        };
+        Ok((name, Seen { key, is_live: version.content.is_some(), version, watermark, source }))
     }
 
     pub(super) async fn read(handle: &Handle, key: Id) -> Result<Self, Error> {
@@ -150,6 +175,17 @@ impl Glance {
     }
 }
 
+fn start_read(
+    handle: &Handle,
+    (key, role): (Id, Role),
+) -> impl Future<Output = Result<Success, Error>> {
+    let get = match role {
+        Role::Caller => Operation::Get,
+        _ => Operation::Admitted(Box::new(Operation::Get)),
+    };
+    groups::expect(handle, (key, Need::Reads), handle.start(key, get))
+}
+
 /// One look at a key. `earlier` is an earlier time from before it. It also gives the premises that it assumed.
 async fn glance(
     handle: &Handle,
@@ -171,13 +207,7 @@ async fn glance(
     loop {
         let read = match first.take() {
             Some(read) => read,
-            None => {
-                let get = match role {
-                    Role::Caller => Operation::Get,
-                    _ => Operation::Admitted(Box::new(Operation::Get)),
-                };
-                groups::expect(handle, (key, Need::Reads), handle.start(key, get)).await?
-            }
+            None => start_read(handle, (key, role)).await?,
         };
         let mut clock = Clock(read.times.map(|times| (times, handle.now())));
         let earlier = earlier.max(read.times.map_or(0, |times| times.earlier));
@@ -322,7 +352,12 @@ async fn without_waiting(handle: &Handle, get: (Id, Role)) -> Result<Option<Seen
 
 /// An attempt's second get of a key. It gives nothing where a caller's get would wait.
 pub(super) async fn validate(handle: &Handle, key: Id) -> Result<Option<Seen>, Error> {
-    without_waiting(handle, (key, Role::Validation)).await
+    let first = start_read(handle, (key, Role::Validation)).await?;
+    let glance = match Stored::seen_at_once(key, first) {
+        Ok((name, seen)) => return Ok(Glance::Found(name, seen).without_value()),
+        Err(first) => Box::pin(glance(handle, (key, Role::Validation), Some(*first), 0)),
+    };
+    Ok(glance.await?.0.without_value())
 }
 
 /// Deletes an expired value, if the key still has the plaintext of this origin.
@@ -335,12 +370,13 @@ async fn delete(handle: &Handle, seen: &Seen, origin: Ballot) -> Result<(), Erro
     deleted.await.map(drop).map_err(Error::into_not_applied)
 }
 
-async fn finish(
+/// Finishes a get whose first read has given `first`.
+pub(in crate::composite) async fn read_through(
     handle: &Handle,
     key: Id,
-    mut first: Option<Success>,
+    first: Success,
 ) -> Result<(Name, Seen), Error> {
-    let (mut earlier, mut wait) = (0, None::<Wait>);
+    let (mut first, mut earlier, mut wait) = (Some(first), 0, None::<Wait>);
     loop {
         let (mut found, _) = glance(handle, (key, Role::Caller), first.take(), earlier).await?;
         if matches!(found, Glance::Locked(_))
@@ -378,18 +414,16 @@ async fn finish(
     }
 }
 
-/// Finishes a get whose first read has given `first`.
-pub(in crate::composite) async fn read_through(
-    handle: &Handle,
-    key: Id,
-    first: Success,
-) -> Result<(Name, Seen), Error> {
-    finish(handle, key, Some(first)).await
-}
-
-/// A linearizable read.
-pub(super) async fn get(handle: &Handle, name: &[u8]) -> Result<Seen, Error> {
-    let (found, seen) = finish(handle, handle.id(Space::User, name), None).await?;
-    let is_own = found.is_none_or(|(space, found)| space == Space::User && found == name);
-    is_own.then_some(seen).ok_or(Error::NotApplied(Reason::Malformed))
+/// A linearizable read of the key with this id and name.
+pub(super) async fn get(handle: &Handle, key: Id, name: &[u8]) -> Result<Seen, Error> {
+    let first = start_read(handle, (key, Role::Caller)).await?;
+    let own = |(found, seen): (Name, Seen)| {
+        let is_own = found.is_none_or(|(space, found)| space == Space::User && found == name);
+        is_own.then_some(seen).ok_or(Error::NotApplied(Reason::Malformed))
+    };
+    let rest = match Stored::seen_at_once(key, first) {
+        Ok(found) => return own(found),
+        Err(first) => Box::pin(read_through(handle, key, *first)),
+    };
+    own(rest.await?)
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_channel::oneshot;
-use futures_util::future::{join, join_all, try_join};
+use futures_util::future::{Either, join, join_all, select, try_join};
 
 use super::reading::Stored;
 use super::sharing::by_deadline;
@@ -96,7 +96,14 @@ fn unlock(handle: &Handle, (key, above): (Id, Ballot), unlocking: Unlocking) -> 
 }
 
 /// Runs a cleanup. The entry's removal is left to the client's next write of the record.
-pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<(), Error> {
+///
+/// A committed intent needs no tidying if its key's [heir](super::scheduler::Scheduler::heir) soon replaces it.
+/// The `heirs` are in order.
+pub(super) async fn clean_up(
+    handle: &Handle,
+    mut cleanup: Cleanup,
+    mut heirs: Vec<(Id, oneshot::Receiver<()>)>,
+) -> Result<(), Error> {
     let id @ AttemptId { record, serial, .. } = cleanup.id();
     while handle.now().steady < handle.deadline {
         match cleanup.step() {
@@ -107,11 +114,21 @@ pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<()
             CleanupStep::Unlock(keys, above) => {
                 let unlocking = cleanup.unlocking().expect("it is decided");
                 let write = |&key| (key, unlock(handle, (key, above), unlocking));
-                for (key, write) in Vec::from_iter(keys.iter().map(write)) {
+                let is_left = |key: &&Id| heirs.binary_search_by_key(*key, |heir| heir.0).is_err();
+                for (key, write) in Vec::from_iter(keys.iter().filter(is_left).map(write)) {
                     let saved = write.await.map(|saved| saved.ballot);
                     // With no write, a chosen one has already replaced the committed intent.
                     let tidied = unlocking.has_committed.then_some(Ballot::MAX);
                     cleanup.saved_key(key, saved?.or(tidied).unwrap_or_default());
+                }
+                let until = handle.now().steady + handle.with(|it| it.pace.patience(0));
+                for (key, saved) in heirs.drain(..) {
+                    if matches!(
+                        select(saved, handle.sleep_until(until)).await,
+                        Either::Left((Ok(()), _))
+                    ) {
+                        cleanup.saved_key(key, Ballot::MAX);
+                    }
                 }
             }
             CleanupStep::SaveReceipt => {
@@ -257,7 +274,8 @@ async fn recover(handle: &Handle, record: u8, mut stale: Vec<&Entry>) -> Result<
     let background = background.until(background.deadline.max(handle.deadline));
     let (sender, ended) = oneshot::channel();
     handle.spawn(async move {
-        let cleanups = join_all(cleanups.into_iter().map(|it| clean_up(&background, it)));
+        let cleanups =
+            join_all(cleanups.into_iter().map(|it| clean_up(&background, it, Vec::new())));
         _ = sender.send(cleanups.await.into_iter().collect::<Result<(), _>>());
     });
     by_deadline(handle, status::id_of(handle, record), ended).await?;

@@ -35,7 +35,9 @@ use quorate_protocol::table::{Table, table};
 use quorate_protocol::time::{Micros, SECOND};
 
 /// An attempt takes no further member that would give it more keys than this.
-pub(super) const MAX_MERGED_KEYS: usize = 1024;
+pub(super) const MAX_MERGED_KEYS: usize = 4096;
+/// So many members that wait for keys are a crowd.
+const CROWD: usize = 512;
 /// An epoch begins at once when so many keys have come for each group, since they fill a batch.
 const FULL_EPOCH: usize = 256;
 /// For how long attempts lock a key that they only read, after it has failed a validation.
@@ -178,8 +180,11 @@ impl Member {
 }
 
 pub(in crate::composite) struct Scheduler {
-    /// The keys that attempts have, and those that members wait for. Neither is ever iterated.
-    taken: Table<Id, ()>,
+    /// How many attempts have yet to end.
+    running: usize,
+    /// The keys that attempts have, each with whoever [waits for its intent](Self::heir). It is never iterated.
+    taken: Table<Id, Option<oneshot::Sender<()>>>,
+    /// The keys that members wait for. It is never iterated.
     wanted: Table<Id, ()>,
     waiting: VecDeque<Member>,
     /// Whether any of those may be able to go on.
@@ -198,7 +203,17 @@ impl Scheduler {
         let (waiting, has_moved, arrivals, next_epoch, next_boarding, contended) =
             Default::default();
         let (taken, wanted) = (table(seed), table(seed));
-        Self { taken, wanted, waiting, has_moved, arrivals, next_epoch, next_boarding, contended }
+        Self {
+            running: 0,
+            taken,
+            wanted,
+            waiting,
+            has_moved,
+            arrivals,
+            next_epoch,
+            next_boarding,
+            contended,
+        }
     }
 
     /// One stale read fails every member of an attempt, so newcomers must not bring it again.
@@ -222,7 +237,11 @@ impl Scheduler {
 
     /// Whether so many wait for keys that more would only wait longer, until they were too late.
     pub(super) fn is_backed_up(&self) -> bool {
-        self.waiting.len() >= MAX_MERGED_KEYS / 2 && self.wanted.len() >= MAX_MERGED_KEYS
+        self.has_crowd() && self.wanted.len() >= MAX_MERGED_KEYS / 2
+    }
+
+    pub(super) fn has_crowd(&self) -> bool {
+        self.waiting.len() >= CROWD
     }
 
     pub(super) fn is_wanted(&self, id: &Id) -> bool {
@@ -239,7 +258,7 @@ impl Scheduler {
     /// An epoch begins once the tasks that are ready have run. It waits for the client's next batch only beside
     /// other attempts, so a lone caller never does.
     fn plan_epoch(&mut self, handle: &Handle) {
-        let may_wait = !self.taken.is_empty() && self.arrivals.1 < FULL_EPOCH * handle.groups();
+        let may_wait = self.running > 0 && self.arrivals.1 < FULL_EPOCH * handle.groups();
         let time = self.next_boarding.filter(|_| may_wait);
         match &mut self.next_epoch {
             Some(wait) => _ = wait.take_if(|_| time.is_none()),
@@ -291,7 +310,8 @@ impl Scheduler {
     }
 
     fn start(&mut self, handle: &Handle, members: Vec<Member>) {
-        self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, ())));
+        self.running += 1;
+        self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, None)));
         let deadline = members.iter().map(|member| member.term.deadline).max().unwrap_or(0);
         members.iter().for_each(|member| member.running_until.set(Some(deadline)));
         handle.spawn(attempt::run(handle.until(deadline), members));
@@ -335,10 +355,35 @@ impl Scheduler {
         members
     }
 
-    /// Frees the keys of an attempt that has ended.
-    pub(super) fn release(&mut self, handle: &Handle, keys: &[Id], retries: Retries) {
-        keys.iter().for_each(|id| _ = self.taken.remove(id));
-        self.has_moved |= !retries.is_empty() || keys.iter().any(|id| self.is_wanted(id));
+    /// Lets later attempts have the keys of one that sends no more intents. It `has_locked` some of them.
+    pub(super) fn release(
+        &mut self,
+        handle: &Handle,
+        keys: &[Id],
+        has_locked: impl Fn(Id) -> bool,
+    ) {
+        for &id in keys {
+            let earlier = self.taken.remove(&id).flatten();
+            earlier.filter(|_| has_locked(id)).into_iter().for_each(|it| _ = it.send(()));
+            self.has_moved |= self.is_wanted(&id);
+        }
+        if self.has_moved {
+            self.plan_epoch(handle);
+        }
+    }
+
+    /// If a later attempt has a key that was released, this says whether that one's intent has been saved there.
+    pub(super) fn heir(&mut self, id: &Id) -> Option<oneshot::Receiver<()>> {
+        let earlier = self.taken.get_mut(id)?;
+        let (sender, saved) = oneshot::channel();
+        *earlier = Some(sender);
+        Some(saved)
+    }
+
+    /// Notes the end of an attempt, which has released its keys.
+    pub(super) fn end(&mut self, handle: &Handle, retries: Retries) {
+        self.running -= 1;
+        self.has_moved |= !retries.is_empty();
         retries.last.into_iter().for_each(|member| self.enqueue(member));
         let first = retries.first.len();
         retries.first.into_iter().for_each(|member| self.enqueue(member));

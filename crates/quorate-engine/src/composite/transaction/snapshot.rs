@@ -24,7 +24,7 @@ use crate::error::Error;
 use crate::transactions::seen::{self, is_unchanged};
 use crate::transactions::snapshot::{Outset, Snapshot};
 use crate::transactions::version::Version;
-use quorate_protocol::record;
+use quorate_protocol::record::{self, Id};
 
 /// After this many passes that differ from the one before, a writer locks the keys.
 pub(super) const OPTIMISTIC_PASSES: u32 = 2;
@@ -78,13 +78,20 @@ pub enum Keep {
     Presence,
 }
 
-pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<seen::Seen>, Error> {
+/// A key's id and name.
+type Key<'a> = (Id, &'a [u8]);
+
+pub(super) fn keys_of<'a>(handle: &Handle, names: &'a [Vec<u8>]) -> Vec<Key<'a>> {
+    names.iter().map(|name| (handle.id(Space::User, name), &name[..])).collect()
+}
+
+pub(super) async fn get_all(handle: &Handle, keys: &[Key<'_>]) -> Result<Vec<seen::Seen>, Error> {
     let held = handle.with(|it| Held::new(handle.terms.max_held, &it.held));
-    let get = async |name: &Vec<u8>| {
-        let seen = reading::get(handle, name).await?;
+    let get = async |&(id, name): &Key| {
+        let seen = reading::get(handle, id, name).await?;
         held.add(&seen.version, handle.now().wall).map(|()| seen)
     };
-    held.in_waves(handle.terms.first_wave(names.len()), names.iter().map(get)).await
+    held.in_waves(handle.terms.first_wave(keys.len()), keys.iter().map(get)).await
 }
 
 /// Equal contents would not show that a key has held still, since a transfer may have been made and
@@ -99,34 +106,31 @@ pub(super) async fn back_off(handle: &Handle, passes: u32) -> Result<(), Error> 
     handle.pause(handle.random() % (longest + 1)).await
 }
 
-/// What the client knows before it reads `names`, which takes no round.
-async fn outset(handle: &Handle, names: &[Vec<u8>]) -> Result<Outset, Error> {
-    let watermark = |name: &Vec<u8>| {
-        let operation = Operation::Admitted(Box::new(Operation::Watermark));
-        handle
-            .start(handle.id(Space::User, name), operation)
-            .map_ok(|it| it.ballot.unwrap_or_default())
-    };
-    let watermarks = all(names.iter().map(watermark)).await?;
+/// What the client knows before it reads `keys`, which takes no round.
+async fn outset(handle: &Handle, keys: &[Key<'_>]) -> Result<Outset, Error> {
+    let ask =
+        |&(id, _): &Key| handle.start(id, Operation::Admitted(Box::new(Operation::Watermark)));
+    let mut watermarks = Vec::with_capacity(keys.len());
+    for asked in Vec::from_iter(keys.iter().map(ask)) {
+        watermarks.push(asked.await?.ballot.unwrap_or_default());
+    }
     Ok(Outset { watermarks, copies: handle.with(|it| it.statuses.copies.clone()), time: 0 })
 }
 
 pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
-    if let [name] = names {
-        return Ok(vec![get_all(handle, std::slice::from_ref(name)).await?.remove(0).into()]);
+    let keys = &keys_of(handle, names);
+    if keys.len() == 1 {
+        return Ok(vec![get_all(handle, keys).await?.remove(0).into()]);
     }
-    let (outset, mut snapshot, mut seen) =
-        (outset(handle, names).await?, Snapshot::default(), Vec::new());
+    let (outset, mut snapshot) = (outset(handle, keys).await?, Snapshot::default());
     // That is enough unless several keys keep changing.
     for _ in 0..3 {
-        seen = get_all(handle, names).await?;
-        if let Some(found) = snapshot.add(&outset, seen.clone()) {
+        if let Some(found) = snapshot.add(&outset, get_all(handle, keys).await?) {
             return Ok(found.into_iter().map(Shown::from).collect());
         }
     }
-    drop(snapshot);
-    let seen = seen.into_iter().map(Shown::from).collect();
-    Passes { handle, names, keep: Keep::Value, sizes: Vec::new(), seen }.finish().await
+    let seen = snapshot.into_last().into_iter().map(Shown::from).collect();
+    Box::pin(Passes { handle, keys, keep: Keep::Value, sizes: Vec::new(), seen }.finish()).await
 }
 
 /// A snapshot whose first pass has been made, by gets that have all ended.
@@ -140,14 +144,15 @@ pub(super) async fn after_gets(
         (name, it.bytes_read(), Shown { version, public: it.version })
     };
     let (names, sizes, seen): (Vec<_>, _, _) = gets.into_iter().map(first).collect();
-    let seen = Passes { handle, names: &names, keep, sizes, seen }.finish().await?;
+    let seen =
+        Passes { handle, keys: &keys_of(handle, &names), keep, sizes, seen }.finish().await?;
     Ok(seen.into_iter().map(Seen::from).collect())
 }
 
 /// The passes after the first. They name each key by its place.
 struct Passes<'a> {
     handle: &'a Handle,
-    names: &'a [Vec<u8>],
+    keys: &'a [Key<'a>],
     keep: Keep,
     /// Needed for [`Keep::Presence`].
     sizes: Vec<usize>,
@@ -157,7 +162,7 @@ struct Passes<'a> {
 
 impl Passes<'_> {
     async fn finish(mut self) -> Result<Vec<Shown>, Error> {
-        self.align(&Vec::from_iter(0..self.names.len())).await?;
+        self.align(&Vec::from_iter(0..self.keys.len())).await?;
         Ok(self.seen)
     }
 
@@ -174,7 +179,7 @@ impl Passes<'_> {
                 // Its caller can read fewer keys at once, or lock them where their writes are merged.
                 return Err(Cause::Locked.into());
             } else if pass >= OPTIMISTIC_PASSES && self.may_lock(keys) {
-                let locked = read_locked(self.handle, &self.names_of(keys)).await?;
+                let locked = read_locked(self.handle, &self.named(keys)).await?;
                 self.replace(keys, locked);
                 break;
             }
@@ -191,8 +196,8 @@ impl Passes<'_> {
         Ok(())
     }
 
-    fn names_of(&self, keys: &[usize]) -> Vec<Vec<u8>> {
-        keys.iter().map(|&key| self.names[key].clone()).collect()
+    fn named(&self, keys: &[usize]) -> Vec<Key<'_>> {
+        keys.iter().map(|&key| self.keys[key]).collect()
     }
 
     /// How many of the first `keys` it may hold at once.
@@ -211,7 +216,7 @@ impl Passes<'_> {
 
     async fn read(&self, mut keys: &[usize]) -> Result<Vec<Shown>, Error> {
         if self.keep == Keep::Value {
-            let seen = get_all(self.handle, &self.names_of(keys)).await?;
+            let seen = get_all(self.handle, &self.named(keys)).await?;
             return Ok(seen.into_iter().map(Shown::from).collect());
         }
         let mut seen = Vec::with_capacity(keys.len());
@@ -219,7 +224,8 @@ impl Passes<'_> {
             let batch;
             (batch, keys) = keys.split_at(self.fitting(keys).max(1));
             let get = |&key: &usize| {
-                reading::get(self.handle, &self.names[key]).map_ok(|seen| self.kept(seen.into()))
+                let (id, name) = self.keys[key];
+                reading::get(self.handle, id, name).map_ok(|seen| self.kept(seen.into()))
             };
             seen.extend(all(batch.iter().map(get)).await?);
         }
@@ -245,10 +251,9 @@ impl Passes<'_> {
 }
 
 /// Reads the keys in a transaction that locks them and changes nothing.
-async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
-    let distinct = BTreeSet::from_iter(names);
-    let declared =
-        |name: &Vec<u8>| Declared { name: name.clone(), may_write: true, required: None };
+async fn read_locked(handle: &Handle, keys: &[Key<'_>]) -> Result<Vec<Shown>, Error> {
+    let distinct = BTreeSet::from_iter(keys.iter().map(|key| key.1));
+    let declared = |name: &[u8]| Declared { name: name.to_vec(), may_write: true, required: None };
     let claims = distinct.iter().map(|name| Claim::new(handle, &declared(name))).collect();
     let last = Rc::new(Cell::new(Vec::new()));
     let own = last.clone();
@@ -259,5 +264,5 @@ async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, E
     let handle = handle.on(Terms { goes_first: true, ..handle.terms });
     scheduler::submit(&handle, claims, Rc::new(RefCell::new(function)), Default::default()).await?;
     let found = BTreeMap::from_iter(distinct.into_iter().zip(last.take()));
-    Ok(names.iter().map(|name| found[name].clone()).collect())
+    Ok(keys.iter().map(|key| found[key.1].clone()).collect())
 }

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use futures_channel::oneshot;
+use futures_util::future::select;
 
 use super::groups::{self, Need};
 use super::recovery::{self, housekeeping, in_background};
@@ -42,6 +43,12 @@ pub(super) enum Edit {
     Flush,
 }
 
+impl Edit {
+    fn commit(&self) -> Option<Serial> {
+        if let Self::Commit(serial) = self { Some(*serial) } else { None }
+    }
+}
+
 /// A write that has made an edit, if its entry allowed that.
 pub(super) struct Saved {
     pub(super) copy: StatusCopy,
@@ -69,6 +76,9 @@ struct Record {
     /// What its next write does.
     requests: Vec<Request>,
     finished: Vec<Serial>,
+    /// The commits that are under way, and the tasks that look at them again after the next write.
+    commits: Vec<Serial>,
+    watchers: Vec<oneshot::Sender<()>>,
     /// Whether a task writes the record, and whether its write is past taking more edits.
     is_writing: bool,
     is_sent: bool,
@@ -193,6 +203,7 @@ pub(super) fn edit(
 ) -> impl Future<Output = Result<Saved, Error>> {
     let (caller, saved) = oneshot::channel();
     let was_writing = with(handle, record, |it| {
+        it.commits.extend(edit.commit());
         it.requests.push(Request { edit, deadline: handle.deadline, opened: None, caller });
         std::mem::replace(&mut it.is_writing, true)
     });
@@ -200,6 +211,17 @@ pub(super) fn edit(
         handle.spawn(write_all(handle.clone(), record));
     }
     by_deadline(handle, id_of(handle, record), saved)
+}
+
+/// Waits while this client is committing the attempt, which is quicker than reading its record.
+pub(super) async fn await_own_commit(handle: &Handle, id: AttemptId) {
+    while handle.now().steady < handle.deadline
+        && with(handle, id.record, |it| it.commits.contains(&id.serial))
+    {
+        let (watcher, written) = oneshot::channel();
+        with(handle, id.record, |it| it.watchers.push(watcher));
+        select(written, handle.sleep_until(handle.deadline)).await;
+    }
 }
 
 /// Has the record's next write remove an entry, and makes one if none comes soon.
@@ -222,6 +244,8 @@ pub(super) fn remove(handle: &Handle, record: u8, serial: Serial) {
 async fn write_all(handle: Handle, record: u8) {
     let deadline = |it: &mut Record| {
         it.requests.retain(|request| !request.caller.is_canceled());
+        it.commits = it.requests.iter().filter_map(|request| request.edit.commit()).collect();
+        it.watchers.clear();
         (it.is_writing, it.is_sent) = (!it.requests.is_empty(), false);
         it.requests.iter().map(|request| request.deadline).max()
     };

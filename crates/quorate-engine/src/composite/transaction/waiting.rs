@@ -126,6 +126,7 @@ pub(in crate::composite) async fn version_under(
         Body::Intent(intent) => intent,
     };
     let (wait, id) = (Wait::new(handle, intent.id), intent.id);
+    status::await_own_commit(handle, id).await;
     loop {
         let state = match handle.with(|it| it.statuses.copies.decision(id)) {
             None => match status::read(handle, id.record).await?.status {

@@ -6,7 +6,7 @@ use std::pin::pin;
 use futures_util::future::{Either, join_all, select};
 
 use super::gather::{Keeping, body_of};
-use super::{Halt, Key, Owner, Part};
+use super::{Halt, Key, Owner, Part, has_rivals};
 use crate::client::{Cause, Decision};
 use crate::composite::executor::all;
 use crate::composite::transaction::groups::{self, Need};
@@ -42,7 +42,7 @@ impl Owner {
             if self.keys.0.len() == 1 && key.found().is_certain() {
                 return true;
             }
-            let later = Box::pin(reading::validate(&self.handle, id)).await.ok().flatten();
+            let later = reading::validate(&self.handle, id).await.ok().flatten();
             later.is_some_and(|later| key.found().premise(id).is_confirmed_by(&later))
         };
         let all_hold = async { Ok(!join_all(self.keys.iter().map(holds)).await.contains(&false)) };
@@ -71,6 +71,11 @@ impl Owner {
             result = self.validate(attempt).await;
         }
         self.keys.0.iter_mut().for_each(|key| drop(key.take_turn()));
+        if result.is_ok() && !has_rivals(&self.handle) {
+            // The next attempt's first round then goes beside this one's last.
+            let (handle, taken) = (&self.handle, std::mem::take(&mut self.taken));
+            handle.with(|it| it.scheduler.release(handle, &taken, |key| attempt.has_locked(key)));
+        }
         let result = match result {
             Ok(()) => self.decide(id, attempt).await,
             Err(halt) => Err(halt),
@@ -252,7 +257,7 @@ impl Owner {
             }
         }
         let check = async |premise: &Premise| {
-            let later = Box::pin(reading::validate(handle, premise.key)).await;
+            let later = reading::validate(handle, premise.key).await;
             let later = later.map_err(blame(premise.key))?;
             match later.as_ref().is_some_and(|later| premise.is_confirmed_by(later)) {
                 true => Ok(later),

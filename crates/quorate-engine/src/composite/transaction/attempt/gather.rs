@@ -154,7 +154,7 @@ impl Owner {
     ) -> Result<Result<Box<Found>, Box<Halt>>, Halt> {
         let found = match key.locks {
             true => self.prepare(key, keeping).await,
-            false => Box::pin(reading::get(&self.handle, &key.name)).await.map(|seen| {
+            false => Box::pin(reading::get(&self.handle, key.id, &key.name)).await.map(|seen| {
                 let (version, is_live, watermark) = (seen.version, seen.is_live, seen.watermark);
                 Box::new(Found { version, is_live, watermark, prepare: None })
             }),
@@ -202,7 +202,10 @@ impl Owner {
             });
             let prepare = found.prepare.as_mut().expect("it was offered");
             if let Some(lock) = &prepare.lock {
-                self.note_rival();
+                let is_own = matches!(&**lock, Body::Intent(it) if it.id.serial.ballot.writer == prepare.ballot.writer);
+                if !is_own {
+                    self.note_rival();
+                }
                 found.version = Box::pin(version_under(handle, key.id, lock)).await?;
             }
             if !kept.as_ref().is_some_and(Turn::has_offer) {
