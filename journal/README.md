@@ -25,7 +25,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | The gateway keeps a connection's commands in order, and guesses nothing | [ordered-pipelines](ordered-pipelines.md), [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md) |
 | A gateway checks each request against its user, and no secret needs a file | [users](users.md), [secrets-in-pipes](secrets-in-pipes.md) |
 | A blocking pop is a series of ordinary ones | [blocking-pops](blocking-pops.md) |
-| Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [interpreter](interpreter.md), [collections](collections.md), [long-lists](long-lists.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |
+| Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [interpreter](interpreter.md), [collections](collections.md), [long-lists](long-lists.md), [small-heads](small-heads.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |
 | A backup is a chain of signed snapshots, and bulk jobs resume | [restore-points](restore-points.md), [backup-indexes](backup-indexes.md), [speed-of-backups](speed-of-backups.md), [appends-in-the-stream](appends-in-the-stream.md), [testing-the-backups-of-0.5.0](testing-the-backups-of-0.5.0.md), [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
 | A stream of changes reads the keys that f+1 members list | [change-stream](change-stream.md) |
 | There is one version of the wire, and every release's files are pinned | [one-wire-version](one-wire-version.md), [rolling-upgrades](rolling-upgrades.md), [released-fixtures](released-fixtures.md) |

@@ -57,4 +57,17 @@ So the lead is now what the last attempt took, plus as much again up to 62 ms, a
 
 The last three scripts were faster before because they went back in time. An [earlier patch](../experiments/scripts/reuse-runs-by-version.patch) went back too, but compared versions, which any rival's write spoils.
 
-**What is left.** A crowd that names keys by the microsecond, beside one busy key, still times out. The cure would be to add a key to an attempt that already holds its turns, which transactions can't do.
+## The keys of the times just ahead
+
+Waiting for an aim feeds itself. An attempt that waits holds the busy key, so its rivals' aims pass, and they choose longer leads. A run that misses now also runs at twelve times between the present and its aim, and takes all of their keys,
+unless each time names new ones. The next attempt then runs at the present. A run that only finds keys also withdraws from its attempt.
+
+These are calls a second, for the busy key beside one that is named by 20 ms. Each pair ran at the same time as 0.4.1, which goes back in time, for 2 s on a crowded machine.
+
+| Callers | 0.4.1 | Before | 0.4.1 | After |
+|---|---|---|---|---|
+| 12 | 524 | 35 | 172 | 141 |
+| 150 | 2,417 | 254 (47) | 99 (126) | 480 |
+
+**What is left.** A script that sets a deadline of the present millisecond runs at a quarter of 0.4.1's rate, since each waits a round for the servers' clocks. Its attempt could wait once for all of them, as it does for the values that it takes for expired.
+Slow scripts on one key must take turns, as in Redis. A crowd that names keys by the microsecond, beside one busy key, still times out. The cure would be to add a key to an attempt that already holds its turns, which transactions can't do.
