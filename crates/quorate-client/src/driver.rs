@@ -28,7 +28,7 @@ use crate::seal::{Namer, Sealer};
 /// How stale the published reputations may get.
 const REVIEW_INTERVAL: Micros = 100 * MILLISECOND;
 /// While no batch could leave, submissions wait for the thread no longer than this.
-const LONGEST_NAP: Micros = 5 * MILLISECOND;
+const LONGEST_NAP: Micros = 8 * MILLISECOND;
 
 pub(crate) fn spawn(
     map: Map,
@@ -57,13 +57,13 @@ pub(crate) fn spawn(
     let namespace = access.credential.holder().namespace;
     machine.share_doubts(crate::doubts::of(machine.map().cluster, namespace));
     eras.iter().flat_map(|it| it.certificates()).for_each(|it| _ = machine.learn_era(it.clone()));
-    let (namer, waker) = (Namer::new(&access.secrets), endpoint.waker());
+    let (namer, notify) = (Namer::new(&access.secrets), link.caller());
     let setup = Setup {
         namer: Arc::new(move |space, name| namer.id(space, name)),
         may_write: access.credential.grant.body.role == Role::Writer,
         seed: random_bytes(),
         patience: PATIENCE,
-        notify: Box::new(move || waker.wake()),
+        notify: Box::new(notify),
         jobs,
     };
     let tap = inbox.report().tap.clone();
@@ -83,6 +83,7 @@ pub(crate) fn spawn(
         submitted: 0,
         ended: Vec::new(),
         review_at: None,
+        has_heard: false,
         liars: BTreeSet::new(),
         monitor: Monitor::default(),
         tap,
@@ -128,6 +129,8 @@ struct Driver {
     /// Set by any activity, so that an idle client has no timer. A busy one needs none either,
     /// since its rounds wake it.
     review_at: Option<Micros>,
+    /// Whether its last wait brought anything from the network.
+    has_heard: bool,
     /// Those already logged.
     liars: BTreeSet<NodeId>,
     monitor: Monitor,
@@ -139,7 +142,10 @@ impl Driver {
         let (mut submissions, mut outputs) = (Vec::new(), Vec::new());
         loop {
             let now = self.receive()?;
-            let abandoned = self.inbox.take(&mut submissions);
+            let (called, abandoned) = self.inbox.take(&mut submissions);
+            if let Some((first, last)) = called {
+                self.machine.called(first, last);
+            }
             submissions.drain(..).for_each(|submission| self.begin(now, submission));
             self.poll(now, &mut outputs);
             self.carry_out(now, &mut outputs);
@@ -174,7 +180,11 @@ impl Driver {
     /// Waits for the network, a submission or a timer. Returns when the wait ended.
     fn receive(&mut self) -> io::Result<Now> {
         let wake = self.machine.next_wake().into_iter().chain(self.executor.next_wake());
-        std::thread::sleep(time_until(wake.clone().fold(self.machine.rests_until(), Micros::min)));
+        // The other members' replies are most likely close behind.
+        if self.has_heard {
+            let until = wake.clone().fold(self.machine.rests_until(), Micros::min);
+            std::thread::sleep(time_until(until));
+        }
         let (until, count) = self.machine.gathering().unzip();
         let timeout = if self.inbox.may_sleep(count.unwrap_or(1)) {
             wake.chain(until.map(|until| until.min(Now::read().steady + LONGEST_NAP)))
@@ -197,6 +207,7 @@ impl Driver {
             self.tap.saw(&event);
             self.machine.handle(now, event);
         })?;
+        self.has_heard = woke.is_some();
         Ok(Now::read())
     }
 

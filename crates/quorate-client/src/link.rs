@@ -17,7 +17,7 @@ use quorate_net::{Traffic, Waker};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::eras::Eras;
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, Now};
 use slab::Slab;
 
 use self::budget::Budget;
@@ -99,6 +99,8 @@ struct Queue {
     submissions: Vec<(Submission, Charge)>,
     /// Present if the thread may be blocked: how many submissions it is to be woken for.
     wake_at: Option<usize>,
+    /// When the first and the last of those came.
+    called: Option<(Micros, Micros)>,
     /// One side has gone.
     closed: bool,
     mailboxes: Slab<Mailbox>,
@@ -106,6 +108,11 @@ struct Queue {
 }
 
 impl Queue {
+    fn note_call(&mut self) {
+        let now = Now::read().steady;
+        self.called = Some((self.called.map_or(now, |(first, _)| first), now));
+    }
+
     /// Charges for a submission, unless it must be refused.
     fn admit(&mut self, submission: &Submission) -> Result<Charge, Reason> {
         if self.closed {
@@ -132,6 +139,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
     let queue = Mutex::new(Queue {
         submissions: Vec::new(),
         wake_at: None,
+        called: None,
         closed: false,
         mailboxes: Slab::new(),
         budget: Budget::new(map.clone(), budget),
@@ -172,8 +180,18 @@ impl Link {
         let mut queue = lock(&self.shared.queue);
         let charge = queue.admit(&submission)?;
         queue.submissions.push((submission, charge));
+        queue.note_call();
         self.wake_if_wanted(queue);
         Ok(())
+    }
+
+    /// Wakes the thread for a call that reaches it in another way, as a transaction does.
+    pub(crate) fn caller(&self) -> impl Fn() + Send + Sync + use<> {
+        let (shared, waker) = (self.shared.clone(), self.waker.clone());
+        move || {
+            lock(&shared.queue).note_call();
+            waker.wake();
+        }
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -229,6 +247,9 @@ impl Link {
                 }
             }
         }
+        if started > 0 {
+            queue.note_call();
+        }
         let (is_running, mailbox) = (!queue.closed, &mut queue.mailboxes[mailbox]);
         mailbox.running += started;
         let _last_waker = mailbox.waker.replace(waker);
@@ -270,12 +291,15 @@ impl Inbox {
         queue.wake_at.is_some()
     }
 
-    /// Swaps the queue for `empty`. Returns whether every handle has been dropped.
-    pub(crate) fn take(&self, empty: &mut Vec<(Submission, Charge)>) -> bool {
+    /// Swaps the queue for `empty`. Returns when its first and last came, and whether every handle has been dropped.
+    pub(crate) fn take(
+        &self,
+        empty: &mut Vec<(Submission, Charge)>,
+    ) -> (Option<(Micros, Micros)>, bool) {
         let mut queue = lock(&self.0.queue);
         queue.wake_at = None;
         std::mem::swap(&mut queue.submissions, empty);
-        queue.closed
+        (queue.called.take(), queue.closed)
     }
 
     /// Hands over the results of operations, and gives back their budget. Each queue is woken once.

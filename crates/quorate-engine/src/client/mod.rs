@@ -217,6 +217,12 @@ impl<C: Cipher> Client<C> {
         }
     }
 
+    /// Notes when callers made the first and the last of the calls that are about to be submitted. A client that is
+    /// not told can't know that they come regardless of its results, and paces its batches less.
+    pub fn called(&mut self, first: Micros, last: Micros) {
+        self.cx.pacing.called(first, last);
+    }
+
     /// Has the next poll call again the function for which the key's writes [wait](Decision::Pending).
     pub fn wake(&mut self, id: Id) {
         self.rows.of(&id).into_iter().for_each(|writes| writes.stir(&mut self.cx));
@@ -257,8 +263,8 @@ impl<C: Cipher> Client<C> {
         let (now, earliest) =
             (self.cx.now.steady, self.map().layout.groups.keys().map(opening).min());
         let shut = earliest.filter(|&opening| opening > now).map(|opening| (opening, MAX_LOOKUP));
-        let slack = self.cx.pacing.slack().filter(|_| self.cx.jobs.operations() > 0);
-        shut.or(slack.map(|(time, count)| (now + time, count)))
+        let slack = self.cx.pacing.slack(self.cx.now);
+        shut.or(slack)
     }
 
     /// A driver may sleep through all replies and new operations until this time, and take them in together.

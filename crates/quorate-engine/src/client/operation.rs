@@ -1,7 +1,5 @@
 //! What a caller can do to one key, and what it gets back. Plaintexts are opaque here.
 
-use std::sync::Weak;
-
 use bytes::Bytes;
 
 use super::Token;
@@ -80,6 +78,11 @@ impl Operation {
 pub trait Host {
     /// Calls the function of the write that was submitted with this token, and has yet to end.
     fn decide(&mut self, token: Token, turn: &Turn) -> Decision;
+
+    /// Whether nobody waits for that write any longer. It then fails rather than wait behind a rival.
+    fn is_left(&self, _: Token) -> bool {
+        false
+    }
 }
 
 /// The host of a client that is given no hosted write.
@@ -115,8 +118,6 @@ pub struct Write {
     pub longest_hold: Micros,
     /// How long rivals should wait for its turn, if 250 ms may be too short. They wait 2 s at most.
     pub turn: Option<Micros>,
-    /// Once this is dropped, it fails rather than wait behind a rival.
-    pub waiter: Option<Weak<()>>,
 }
 
 impl Write {
@@ -142,7 +143,6 @@ impl Write {
             is_prompt: false,
             longest_hold: 100 * MILLISECOND,
             turn: None,
-            waiter: None,
         }
     }
 }

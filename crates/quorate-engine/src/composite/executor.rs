@@ -541,6 +541,12 @@ impl Host for Executor {
         };
         function.decide(turn)
     }
+
+    fn is_left(&self, token: Token) -> bool {
+        let slots = &self.handle.shared.calls.borrow().slots;
+        let is_left = |slot: &Slot| slot.is_left && matches!(slot.decider, Decider::Task(_));
+        own_slot(token).is_some_and(|slot| is_left(&slots[slot]))
+    }
 }
 
 impl Drop for Executor {

@@ -2,7 +2,6 @@
 //! the task answers.
 
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::task::{Poll, Waker, ready};
 
 use super::calls::{Decider, Slot};
@@ -80,16 +79,14 @@ fn exchange(slot: &mut Slot) -> &mut Exchange {
 pub(super) struct Turn {
     key: Id,
     call: Started,
-    _waiter: Arc<()>,
 }
 
 impl Turn {
     /// Starts the write that `terms` makes of a plain update.
     pub(super) fn start(handle: &Handle, key: Id, terms: impl FnOnce(Write) -> Operation) -> Self {
-        let waiter = Arc::new(());
-        let write = Write { waiter: Some(Arc::downgrade(&waiter)), ..Write::hosted() };
+        let write = Write::hosted();
         let call = handle.host(key, terms(write), Decider::Task(Exchange::default()));
-        Self { key, call, _waiter: waiter }
+        Self { key, call }
     }
 
     pub(super) fn next(&self) -> impl Future<Output = Result<Event, Error>> {

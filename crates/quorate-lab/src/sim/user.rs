@@ -296,6 +296,7 @@ impl World {
         let running = Running { entry, last_call, must_succeed, kind, prepared, began };
         user.running.insert(token, running);
         let deadline = now.steady + patience;
+        client.called(now.steady, now.steady);
         client.submit(now, token, id, operation, deadline);
         self.poll_soon(host);
         Some(token)

@@ -255,23 +255,24 @@ impl<C: Cipher> Client<C> {
     /// Sends every batch that may leave, and works out when the next could.
     pub(crate) fn dispatch(&mut self, host: &mut dyn Host) {
         let now = self.cx.now.steady;
+        let mut next = Some(GroupId::MIN);
         self.next_departure = Micros::MAX;
         self.cx.pacing.review(now, self.cx.jobs.operations(), self.cx.queues.len());
-        let (mut next, mut least_queueing) = (Some(GroupId::MIN), None);
-        while let Some((&group, _)) = next.and_then(|from| self.cx.queues.range(from..).next()) {
-            next = group.checked_add(1);
-            least_queueing = self.dispatch_to(group, host).into_iter().chain(least_queueing).min();
+        let mut queueing = 0;
+        while let Some((&group, queue)) = next.and_then(|from| self.cx.queues.range(from..).next())
+        {
+            (next, queueing) = (group.checked_add(1), queueing.max(queue.flow.queueing()));
+            self.dispatch_to(group, host);
         }
-        let lull = self.cx.pacing.lull(now, least_queueing.filter(|_| self.tasks.is_empty()));
+        let lull = self.cx.pacing.lull(now, self.tasks.is_empty(), queueing);
         self.next_departure = self.next_departure.min(lull);
         if lull <= now {
+            // The next poll comes at once, and sends what was held.
             self.cx.pacing.take_break(now);
-            self.dispatch(host);
         }
     }
 
-    /// Does that for one group. Returns its queueing delay if pacing holds anything back.
-    fn dispatch_to(&mut self, group: GroupId, host: &mut dyn Host) -> Option<Micros> {
+    fn dispatch_to(&mut self, group: GroupId, host: &mut dyn Host) {
         let now = self.cx.now.steady;
         if let Some(until) = self.review_route(group) {
             self.next_departure = self.next_departure.min(until);
@@ -323,8 +324,7 @@ impl<C: Cipher> Client<C> {
                 None => Micros::MAX,
             };
             self.next_departure = self.next_departure.min(wake);
-            let is_held = has_others && !parts.others || has_stores && !parts.writes;
-            return is_held.then(|| queue.flow.queueing());
+            return;
         }
     }
 
@@ -368,7 +368,7 @@ impl<C: Cipher> Client<C> {
         let Boarded { mut reads, updated, admitted_reads } = self.board(group);
         // A key's last call may have left its turn, which must not hold up the next.
         self.cx.send_queued(group);
-        self.prepare_in_column(group, updated);
+        let prepares = self.prepare_in_column(group, updated);
         self.run_writes(host);
         if parts.writes {
             self.sign(group, host);
@@ -386,6 +386,8 @@ impl<C: Cipher> Client<C> {
             self.start(group, |cx, round| {
                 Phase::Lookup(Box::new(Lookup::new(cx, round, reads, None)))
             })
+        } else if let Some(request) = prepares.filter(|_| self.cx.pacing.is_on()) {
+            request
         } else if admitted_reads > 0 && self.tasks.len() > FEW
             || self.cx.queue(group).flow.writes_begun() > FEW
             || self.cx.queue(group).flow.is_at_limit()

@@ -1,17 +1,34 @@
 //! Whether a lookup goes to every member, or at first only to the best 2f+1. It decides no answer.
 //!
 //! Asking 2f+1 saves the others' work on every key, but a key on which any of them differs then needs a
-//! second round. So it is done only for large lookups, and only while those members have been agreeing.
+//! second round. So it is done only by a busy client, and only while those members have been agreeing.
 
-use quorate_protocol::time::Micros;
+use crate::client::Cipher;
+use crate::client::context::Context;
+use quorate_protocol::map::GroupId;
+use quorate_protocol::time::{MILLISECOND, Micros};
 
 /// A key that goes on alone costs about as much as asking the other members about this many.
 const KEYS_PER_DISAGREEMENT: usize = 64;
 /// After a lookup that needed every member, all are asked for this many times the usual wait. A liar
 /// can then add a round to only a small share of the lookups.
 const WAITS_OF_CAUTION: Micros = 8;
-/// One large lookup in this many goes to every member anyway, which keeps their delays known.
+/// One such lookup in this many goes to every member anyway, which keeps their delays known.
 const SURVEY_EVERY: u32 = 16;
+
+/// A client that paces its batches risks a second round for any lookup if that takes no longer than this.
+const NEAR: Micros = 2 * MILLISECOND;
+/// An honest member that writes have split from the others hardly ever differs on half of so many keys.
+const FEWEST_TO_JUDGE: usize = 8;
+
+impl<C: Cipher> Context<C> {
+    /// Whether a lookup of so many keys may ask only 2f+1.
+    pub(crate) fn may_narrow(&mut self, group: GroupId, keys: usize) -> bool {
+        keys >= self.tuning.large_lookup
+            || self.pacing.is_on()
+                && (self.group(group).ranking.distance <= NEAR || self.is_busy(group, keys))
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Fanout {
@@ -20,7 +37,7 @@ pub(crate) struct Fanout {
 }
 
 impl Fanout {
-    /// Whether the next large lookup should ask only 2f+1.
+    /// Whether the next lookup that may should ask only 2f+1.
     pub(crate) fn next_is_narrow(&mut self, now: Micros) -> bool {
         self.since_survey = (self.since_survey + 1) % SURVEY_EVERY;
         self.since_survey > 0 && now >= self.wide_until
@@ -34,5 +51,10 @@ impl Fanout {
 
 /// Whether so many disagreements among `keys` cost more than asking every member would.
 pub(crate) fn is_too_split(disagreements: usize, keys: usize) -> bool {
-    disagreements > 1 + keys / KEYS_PER_DISAGREEMENT
+    disagreements > usize::from(keys >= FEWEST_TO_JUDGE) + keys / KEYS_PER_DISAGREEMENT
+}
+
+/// Whether a member that differs from the others on so many of `keys` is of no use among the best.
+pub(crate) fn is_dissenter(disagreements: usize, keys: usize) -> bool {
+    keys >= FEWEST_TO_JUDGE && 2 * disagreements > keys
 }

@@ -23,17 +23,17 @@ const FULL: usize = 256;
 /// It stays so down to half of that.
 const BUSY: (f32, usize) = (64.0, 256);
 const MEMORY: Micros = 32 * MILLISECOND;
-/// If nothing has moved for this long beyond the queueing and the client's credit, no more callers are coming.
+/// If no round is under way for this long beyond the queueing and the client's credit, no more callers are coming.
 const LULL: Micros = 1500;
-/// An operation that ends a stillness of this length was not waiting for another's result. It earns credit.
+/// A call that comes this long after the last round has ended was not waiting for a result. It earns credit.
 const INDEPENDENT: Micros = MILLISECOND;
-const CREDIT_PER_STILLNESS: Micros = 4;
+const CREDIT_PER_WAIT: Micros = 4;
 const MOST_CREDIT: Micros = 48 * MILLISECOND;
 /// The shortest and the longest break.
 const BREAKS: (Micros, Micros) = (16 * MILLISECOND, 256 * MILLISECOND);
-/// A driver looks for new operations this many times in a gap.
+/// Without credit, a driver looks for new operations this many times in a gap.
 const LOOKS: usize = 8;
-/// A driver of [`MANY_GROUPS`] takes in replies only this often. With fewer, that saves nothing.
+/// A driver takes in replies only this often.
 const REST: Micros = 400;
 
 struct Gaps {
@@ -50,9 +50,13 @@ pub(crate) struct Pacing {
     /// How many operations have lately begun beside others.
     begun: f32,
     reviewed: Micros,
-    /// Since when a batch has been held, with no round under way and no new operation.
-    still_since: Option<Micros>,
-    /// For how much stillness it may yet hold batches, since callers have been coming regardless.
+    /// Since when no round has been under way.
+    quiet_since: Option<Micros>,
+    /// When the last call came, or the last operation began if that was later.
+    stirred: Micros,
+    /// When the first of the calls came that have gathered since the last poll.
+    gathered: Option<Micros>,
+    /// For how much quiet it may yet hold batches, since calls have been coming regardless.
     credit: Micros,
     /// When its last break ends, and how long that is.
     last_break: (Micros, Micros),
@@ -62,19 +66,23 @@ impl Pacing {
     /// Notes a new operation, which joins so many `others`.
     pub(crate) fn begin(&mut self, now: Micros, others: usize) {
         self.begun += f32::from(others > 0);
-        if let Some(still) = self.end_stillness(now).filter(|still| *still >= INDEPENDENT) {
-            self.credit = MOST_CREDIT.min(self.credit + CREDIT_PER_STILLNESS * still);
-        }
+        self.stirred = now;
     }
 
-    fn end_stillness(&mut self, now: Micros) -> Option<Micros> {
-        let still = now.saturating_sub(self.still_since.take()?);
-        self.credit = self.credit.saturating_sub(still);
-        Some(still)
+    /// Notes when the first and the last came of the calls that are about to begin.
+    pub(crate) fn called(&mut self, first: Micros, last: Micros) {
+        if let Some(quiet) = self.quiet_since {
+            let waited = last.saturating_sub(self.stirred.max(quiet + INDEPENDENT));
+            self.credit += CREDIT_PER_WAIT * waited.min(MOST_CREDIT);
+        }
+        self.stirred = self.stirred.max(last);
+        self.gathered.get_or_insert(first);
     }
 
     pub(crate) fn review(&mut self, now: Micros, under_way: usize, groups: usize) {
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        let spent = if self.quiet_since.is_some() { elapsed } else { 0 };
+        self.credit = self.credit.saturating_sub(spent).min(MOST_CREDIT);
         self.begun *= MEMORY.saturating_sub(elapsed) as f32 / MEMORY as f32;
         // A burst must not slow what follows it for long.
         self.begun = self.begun.min(2.0 * BUSY.0);
@@ -85,21 +93,19 @@ impl Pacing {
         self.has_many_groups = groups >= MANY_GROUPS;
     }
 
-    /// When the batches that are held will have waited in vain, unless something moves. `queueing` is present
-    /// if some are held while no round is under way.
-    pub(crate) fn lull(&mut self, now: Micros, queueing: Option<Micros>) -> Micros {
-        let Some(queueing) = queueing else {
-            self.end_stillness(now);
-            return Micros::MAX;
-        };
-        *self.still_since.get_or_insert(now) + LULL + queueing + self.credit
+    /// Ends a poll. Returns when it will have paced in vain, unless something moves.
+    pub(crate) fn lull(&mut self, now: Micros, is_quiet: bool, queueing: Micros) -> Micros {
+        self.gathered = None;
+        self.quiet_since = is_quiet.then(|| self.quiet_since.unwrap_or(now));
+        let Some(quiet) = self.quiet_since.filter(|_| self.is_on) else { return Micros::MAX };
+        (quiet.max(self.stirred) + LULL + queueing).max(now + self.credit)
     }
 
     /// Stops pacing after a lull. The break doubles if the last one has only just ended.
     pub(crate) fn take_break(&mut self, now: Micros) {
         let (end, length) = self.last_break;
         let length = if now < end + BREAKS.0 { 2 * length } else { 0 }.clamp(BREAKS.0, BREAKS.1);
-        self.last_break = (now + length, length);
+        (self.last_break, self.is_on) = ((now + length, length), false);
     }
 
     pub(crate) fn is_on(&self) -> bool {
@@ -110,9 +116,11 @@ impl Pacing {
         &GAPS[usize::from(self.has_many_groups)]
     }
 
-    /// How long new operations may gather unseen, and how many, without putting off a batch by much.
-    pub(crate) fn slack(&self) -> Option<(Micros, usize)> {
-        self.is_on.then(|| (self.gaps().any / LOOKS as Micros, FULL / LOOKS))
+    /// Until when new operations may gather unseen, and how many, without putting off a batch by much.
+    pub(crate) fn slack(&self, now: Now) -> Option<(Micros, usize)> {
+        let gap = self.gaps().any;
+        let look = if self.credit >= gap { gap } else { gap / LOOKS as Micros };
+        self.is_on.then(|| (now.steady + look - now.wall % look, FULL / 2))
     }
 
     /// When operations must next begin, if their prepares and signed writes are to leave together.
@@ -123,7 +131,7 @@ impl Pacing {
 
     /// How long replies may do so.
     pub(crate) fn rest(&self) -> Micros {
-        if self.is_on && self.has_many_groups { REST } else { 0 }
+        if self.is_on { REST } else { 0 }
     }
 }
 
@@ -137,13 +145,16 @@ struct Line {
 
 impl Line {
     /// When the next may leave. The first after a pause does so at once.
-    fn due(&mut self, now: Now, gap: Micros, waiting: usize) -> Micros {
+    ///
+    /// What waits has done so for `unseen`, unless it was there when this was last called.
+    fn due(&mut self, (now, unseen): (Now, Micros), gap: Micros, waiting: usize) -> Micros {
         if waiting >= FULL
             || self.last.is_none_or(|last| last + MEMORY < now.steady) && self.due.is_none()
         {
             return now.steady;
         }
-        let due = self.due.unwrap_or(now.steady + gap - now.wall % gap);
+        let next = now.steady + gap - now.wall.saturating_sub(unseen) % gap;
+        let due = self.due.unwrap_or(next.saturating_sub(unseen));
         self.due = (waiting > 0).then_some(due);
         due
     }
@@ -181,12 +192,13 @@ impl Timetable {
             *self = Self::default();
             return Openings { any: now.steady, signed: now.steady };
         }
+        let unseen = pacing.gathered.map_or(0, |first| now.steady.saturating_sub(first));
         let signed = self.signed.due(
-            Now { wall: now.wall.saturating_sub(LAG), ..now },
+            (Now { wall: now.wall.saturating_sub(LAG), ..now }, 0),
             pacing.gaps().signed,
             writes,
         );
-        let any = self.any.due(now, pacing.gaps().any, others);
+        let any = self.any.due((now, unseen), pacing.gaps().any, others);
         Openings { any, signed }
     }
 
@@ -231,6 +243,34 @@ mod tests {
             let found = departures(every, groups, 0).len();
             assert!(found.abs_diff(count) <= count / 50, "{every} {groups}: {found}");
         }
+    }
+
+    /// Whether it is still paced after a second in which each call comes so long after the last round.
+    fn stays_paced(delay: Micros) -> bool {
+        let (mut pacing, mut now, mut lull) = (Pacing::default(), 0, Micros::MAX);
+        for slot in (4 * MILLISECOND..SECOND).step_by(4 * MILLISECOND as usize) {
+            let called = now + delay;
+            if lull < called {
+                return false;
+            }
+            pacing.called(called, called);
+            (0..20).for_each(|_| pacing.begin(called, 1));
+            pacing.review(called, 20, 1);
+            if pacing.lull(called, true, 0) < slot {
+                return false;
+            }
+            pacing.review(slot, 20, 1);
+            pacing.lull(slot, false, 0);
+            now = slot + 500;
+            pacing.review(now, 0, 1);
+            lull = pacing.lull(now, true, 0);
+        }
+        true
+    }
+
+    #[test]
+    fn callers_that_only_wait_for_their_results_end_the_pacing() {
+        assert!(!stays_paced(100) && !stays_paced(1200) && stays_paced(2500));
     }
 
     #[test]

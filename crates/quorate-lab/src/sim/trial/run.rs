@@ -172,6 +172,7 @@ impl World {
             }
         } else if now.steady < end {
             while due(*drawn) <= now.steady {
+                client.called(now.steady, now.steady);
                 *drawn += load.draw(client, now, due(*drawn));
             }
             wake = due(*drawn);

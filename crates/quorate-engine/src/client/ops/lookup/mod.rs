@@ -17,7 +17,7 @@ use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::links::ShownBounds;
-use crate::client::policy::fanout::is_too_split;
+use crate::client::policy::fanout::{is_dissenter, is_too_split};
 use crate::client::policy::inflow::{Inflow, LARGE_VALUE};
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
@@ -75,7 +75,7 @@ pub(crate) struct Lookup {
     /// For each member, the reads whose values it is to give.
     shares: SmallVec<[(u16, u16); 10]>,
     columns: SmallVec<[Option<Column>; 10]>,
-    /// In a large lookup, the best 2f+1 members, until their columns have been compared.
+    /// In a lookup that may be narrow, the best 2f+1 members, until their columns have been compared.
     best: SmallVec<[usize; 10]>,
     /// Whether only those have been asked.
     is_narrow: bool,
@@ -96,7 +96,8 @@ impl Lookup {
         mut reads: Vec<Wanted>,
         prepare: Option<Prepare>,
     ) -> Self {
-        let (now, quorum, large_lookup) = (cx.now.steady, cx.quorum(), cx.tuning.large_lookup);
+        let (now, quorum, may_narrow) =
+            (cx.now.steady, cx.quorum(), cx.may_narrow(round.group, reads.len()));
         let ranking = &cx.group(round.group).ranking;
         let (patience, size) = (ranking.signal.patience() as u32, round.members.len());
         let (best, sources) =
@@ -122,10 +123,7 @@ impl Lookup {
             (ids[number], readers[number]) = (read.id, read.readers);
             open.push(number as u16);
         }
-        let is_large = prepare.is_none()
-            && best.len() == quorum
-            && ids.len() >= large_lookup
-            && !ranking.needs_straggler;
+        let is_large = may_narrow && best.len() == quorum && !ranking.needs_straggler;
         let best = if is_large { best.into() } else { SmallVec::new() };
         let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
         let blind = (ids.len() - valued) as u16;
@@ -249,16 +247,15 @@ impl Lookup {
         }
     }
 
-    /// On how many keys the best members differ from the first of them, at most.
-    /// It is known once they have all answered.
-    fn disagreements(&self) -> Option<usize> {
-        let of = |place: &usize| self.columns[*place].as_ref().map(|column| &column.found);
-        let columns: SmallVec<[&Found; 10]> = self.best.iter().map(of).collect::<Option<_>>()?;
-        let count = |found: &&Found| {
-            let pairs = found.fingerprints.iter().zip(&columns[0].fingerprints);
-            pairs.filter(|(own, first)| own != first).count()
+    /// On how many keys each of the best members differs from the next. It is known once they have all answered.
+    fn disagreements(&self) -> Option<SmallVec<[usize; 10]>> {
+        let of = |place: &usize| Some(&self.columns[*place].as_ref()?.found.fingerprints[..]);
+        let columns: SmallVec<[_; 10]> = self.best.iter().map(of).collect::<Option<_>>()?;
+        let count = |(own, next): (&&[Fingerprint], &&[Fingerprint])| match own == next {
+            true => 0,
+            false => own.iter().zip(*next).filter(|(own, next)| own != next).count(),
         };
-        columns.iter().map(count).max()
+        Some(columns.iter().zip(columns.iter().cycle().skip(1)).map(count).collect())
     }
 
     /// Finds out whether the best 2f+1 are enough. If not, a narrow lookup goes on to the others, who
@@ -274,9 +271,18 @@ impl Lookup {
         };
         let failed: SmallVec<[usize; 10]> = self.best.iter().copied().filter(has_failed).collect();
         if failed.is_empty() {
-            let Some(disagreements) = self.disagreements() else { return };
-            if !is_too_split(disagreements, self.asked.len()) {
+            let (Some(counts), keys) = (self.disagreements(), self.asked.len()) else { return };
+            if !counts.iter().any(|count| is_too_split(*count, keys)) {
                 return self.best.clear();
+            }
+            // One that differs from both of its neighbours gives way to another.
+            let group = cx.group(round.group);
+            for (at, before) in
+                counts.iter().enumerate().map(|(at, it)| ((at + 1) % counts.len(), it))
+            {
+                if is_dissenter(counts[at].min(*before), keys) {
+                    group.links[self.best[at]].score.failed_values(1, 1, group.ranking.slack);
+                }
             }
         }
         others.retain(|place| !self.best.contains(place));

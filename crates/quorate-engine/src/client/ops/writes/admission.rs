@@ -17,6 +17,7 @@ use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::Goal;
 use quorate_protocol::time::Micros;
+use quorate_protocol::wire::RequestId;
 
 /// Where a key's writes stand with the flow controller.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -152,9 +153,14 @@ impl<C: Cipher> Client<C> {
     }
 
     /// Begins a call for each of these keys, and sends their prepares as one lookup under one ballot.
-    pub(crate) fn prepare_in_column(&mut self, group: GroupId, rows: Vec<RowId>) {
+    /// Returns that lookup, if members need no commit to answer it.
+    pub(crate) fn prepare_in_column(
+        &mut self,
+        group: GroupId,
+        rows: Vec<RowId>,
+    ) -> Option<RequestId> {
         if rows.is_empty() {
-            return;
+            return None;
         }
         let (cx, mut reads) = (&mut self.cx, Vec::with_capacity(rows.len()));
         let (covered, turn) = (cx.covered_ballot(), first_turn(cx, group));
@@ -189,7 +195,7 @@ impl<C: Cipher> Client<C> {
             }
         }
         if reads.is_empty() {
-            return;
+            return None;
         }
         let request = self
             .start(group, |cx, round| Phase::Lookup(Lookup::new(cx, round, reads, prepare).into()));
@@ -201,5 +207,6 @@ impl<C: Cipher> Client<C> {
             let call = writes.and_then(Writes::call).expect("it has just begun");
             call.column = Some((request, number));
         }
+        covered.map(|_| request)
     }
 }

@@ -31,10 +31,6 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub(super) fn is_left(&self) -> bool {
-        self.write.iter().flat_map(|write| &write.waiter).any(|it| it.strong_count() == 0)
-    }
-
     pub(super) fn new(job: JobId, write: Option<Write>, growth: Growth) -> Self {
         let (arrival, wrote) = Default::default();
         Self { job, write, growth, must_write: false, arrival, found: Found::Unread, wrote }

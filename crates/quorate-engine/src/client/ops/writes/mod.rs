@@ -364,8 +364,11 @@ impl Writes {
             };
             let merged = self.entries.merged();
             if running.call.is_queued() {
-                let left = merged.iter().filter(|entry| entry.is_left());
-                left.for_each(|entry| cx.jobs.fail(entry.job, Cause::Locked));
+                for Entry { job, .. } in merged {
+                    if cx.jobs.token(*job).is_some_and(|token| host.is_left(token)) {
+                        cx.jobs.fail(*job, Cause::Locked);
+                    }
+                }
             }
             if !merged.iter().any(|entry| cx.jobs.is_open(entry.job)) {
                 self.end(cx);
