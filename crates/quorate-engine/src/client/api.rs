@@ -171,8 +171,8 @@ pub struct Tuning {
     pub min_hedge: Micros,
     /// The most items under one signature. Each doubling adds 24 bytes to a record's proof.
     pub batch_items: usize,
-    /// A lookup of this many keys may ask only the best 2f+1 members. A smaller one asks them all, so
-    /// that a member that stalls does not hold up the next.
+    /// A client with this many operations under way paces its batches. A lookup of so many keys may ask only the best
+    /// 2f+1 members, as may a paced one. Others ask them all, so that a member that stalls does not hold up the next.
     pub large_lookup: usize,
     /// Operations beyond this many in flight are refused.
     pub max_in_flight: usize,

@@ -7,6 +7,7 @@ use quorate_protocol::wire::{MANY_READS, Reply, Request};
 
 use crate::group::id;
 use crate::wired::{STEP, Wired};
+use crate::writes;
 
 const SIZE: usize = 100;
 const KEYS: usize = MANY_READS;
@@ -77,4 +78,66 @@ fn a_get_is_not_given_the_answer_of_one_that_has_timed_out() {
     wired.client.submit(now, 1, id(1), Operation::Get, now.steady + STEP);
     wired.finish(1).unwrap_err();
     assert_eq!(wired.perform(2, Operation::Get), Some(vec![2]));
+}
+
+/// A client that paces its batches, since so many operations are under way, and signs one at every step.
+struct Paced(Wired, usize);
+
+impl Paced {
+    fn new() -> Self {
+        let mut paced = Self(Wired::new(), 2000);
+        paced.0.perform(1, Operation::put(vec![0]));
+        (1000..1300).for_each(|key| paced.0.submit(key, Operation::Sleep));
+        paced.run(4);
+        paced
+    }
+
+    fn run(&mut self, steps: usize) {
+        for _ in 0..steps {
+            self.1 += 1;
+            self.0.submit(self.1, Operation::put(vec![]));
+            self.0.run(STEP);
+        }
+    }
+
+    fn submit(&mut self, token: u64, operation: Operation) {
+        let now = self.0.group.clock();
+        self.0.client.submit(now, token, id(1), operation, now.steady + 5 * SECOND);
+    }
+}
+
+#[test]
+fn the_updates_of_a_busy_key_join_a_write_that_has_yet_to_be_signed() {
+    let mut paced = Paced::new();
+    let increment = || Operation::update(|found| Some(vec![found.unwrap()[0] + 1]));
+    (10..12).for_each(|token| paced.submit(token, increment()));
+    let prepares = paced.0.client.counters().prepares;
+    while paced.0.client.counters().prepares < prepares + 2 {
+        paced.run(1);
+    }
+    paced.run(1);
+    paced.submit(12, increment());
+    paced.run(10);
+    let [first, last] = [10, 12].map(|token| paced.0.finish(token).unwrap());
+    assert_eq!((last.found, last.ballot), (Some(vec![2]), first.ballot));
+}
+
+#[test]
+fn an_update_that_joins_a_call_sees_a_write_from_after_its_prepare() {
+    for steps in 0..6 {
+        let mut paced = Paced::new();
+        (10..12).for_each(|token| paced.submit(token, Operation::update(|_| None)));
+        paced.run(steps);
+        let group = &mut paced.0.group;
+        // The client's turn lapses while it is stopped.
+        group.now += SECOND;
+        let (rival, ballot) = (group.writer(1), writes::ballot(group.now));
+        for member in 0..4 {
+            let caller = rival.call(group, member);
+            group.send(caller, rival.write(writes::item(id(1), ballot, "rival")));
+            assert!(group.replies(caller).iter().any(writes::is_vote));
+        }
+        paced.submit(12, Operation::update(|_| None));
+        assert_eq!(paced.0.finish(12).unwrap().found.unwrap(), b"rival", "after {steps} steps");
+    }
 }

@@ -257,7 +257,11 @@ impl<C: Cipher> Client<C> {
         let now = self.cx.now.steady;
         let mut next = Some(GroupId::MIN);
         self.next_departure = Micros::MAX;
-        self.cx.pacing.review(now, self.cx.jobs.operations(), self.cx.queues.len());
+        self.cx.pacing.review(
+            now,
+            (self.cx.jobs.operations(), self.cx.tuning.large_lookup),
+            self.cx.queues.len(),
+        );
         let mut queueing = 0;
         while let Some((&group, queue)) = next.and_then(|from| self.cx.queues.range(from..).next())
         {

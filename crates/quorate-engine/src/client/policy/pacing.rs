@@ -19,9 +19,9 @@ const LAG: Micros = MILLISECOND;
 const MANY_GROUPS: usize = 4;
 /// A batch of so many operations leaves at once.
 const FULL: usize = 256;
-/// A client is busy if so many operations have joined others within about [`MEMORY`], or so many are under way.
+/// A client is busy if so many operations have joined others within about [`MEMORY`], or a crowd is under way.
 /// It stays so down to half of that.
-const BUSY: (f32, usize) = (64.0, 256);
+const BUSY: f32 = 64.0;
 const MEMORY: Micros = 32 * MILLISECOND;
 /// If no round is under way for this long beyond the queueing and the client's credit, no more callers are coming.
 const LULL: Micros = 1500;
@@ -79,16 +79,21 @@ impl Pacing {
         self.gathered.get_or_insert(first);
     }
 
-    pub(crate) fn review(&mut self, now: Micros, under_way: usize, groups: usize) {
+    pub(crate) fn review(
+        &mut self,
+        now: Micros,
+        (under_way, crowd): (usize, usize),
+        groups: usize,
+    ) {
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
         let spent = if self.quiet_since.is_some() { elapsed } else { 0 };
         self.credit = self.credit.saturating_sub(spent).min(MOST_CREDIT);
         self.begun *= MEMORY.saturating_sub(elapsed) as f32 / MEMORY as f32;
         // A burst must not slow what follows it for long.
-        self.begun = self.begun.min(2.0 * BUSY.0);
+        self.begun = self.begun.min(2.0 * BUSY);
         let parts = 1 + u8::from(self.is_busy);
         self.is_busy =
-            self.begun * f32::from(parts) >= BUSY.0 || under_way * usize::from(parts) >= BUSY.1;
+            self.begun * f32::from(parts) >= BUSY || under_way * usize::from(parts) >= crowd;
         self.is_on = self.is_busy && self.last_break.0 <= now;
         self.has_many_groups = groups >= MANY_GROUPS;
     }
@@ -224,7 +229,7 @@ mod tests {
         for steady in (0..2 * SECOND).step_by(every as usize) {
             let now = Now { steady, wall: boot + steady };
             pacing.begin(steady, 1);
-            pacing.review(steady, 1, groups);
+            pacing.review(steady, (1, FULL), groups);
             writes += 1;
             if timetable.openings(now, &pacing, (0, writes)).signed <= steady {
                 timetable.departed(steady, Parts { others: false, writes: true });
@@ -255,14 +260,14 @@ mod tests {
             }
             pacing.called(called, called);
             (0..20).for_each(|_| pacing.begin(called, 1));
-            pacing.review(called, 20, 1);
+            pacing.review(called, (20, FULL), 1);
             if pacing.lull(called, true, 0) < slot {
                 return false;
             }
-            pacing.review(slot, 20, 1);
+            pacing.review(slot, (20, FULL), 1);
             pacing.lull(slot, false, 0);
             now = slot + 500;
-            pacing.review(now, 0, 1);
+            pacing.review(now, (0, FULL), 1);
             lull = pacing.lull(now, true, 0);
         }
         true

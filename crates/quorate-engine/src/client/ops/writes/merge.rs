@@ -85,6 +85,13 @@ impl Entries {
         self.merged = self.all.iter().take_while(|entry| entry.write.is_none() == is_get).count();
     }
 
+    /// Merges the first that are queued, while they pass. Returns whether there were any.
+    pub(super) fn merge_more(&mut self, passes: impl Fn(&Entry) -> bool) -> bool {
+        let more = self.queued().iter().take_while(|entry| passes(entry)).count();
+        self.merged += more;
+        more > 0
+    }
+
     /// Queues again all but the first `count`.
     pub(super) fn unmerge(&mut self, count: usize) {
         self.merged_mut()[count..].iter_mut().for_each(|entry| entry.found = Found::Unread);

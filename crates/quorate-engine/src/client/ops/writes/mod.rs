@@ -89,6 +89,10 @@ struct Running {
     has_read_clocks: bool,
     /// Present while a function has no answer.
     hold: Option<Hold>,
+    /// Whether it has put off its answer until its batch is signed. It does so once.
+    has_waited: bool,
+    /// When the last of the operations came that have joined it since its prepare, if any has.
+    joined: Option<Now>,
 }
 
 impl Running {
@@ -99,15 +103,15 @@ impl Running {
     }
 }
 
-/// How a row's next call begins.
+/// When a row's functions next run.
 #[derive(PartialEq, Eq)]
 enum Next {
     Unplanned,
-    /// In its group's next column.
+    /// After its group's next column.
     Column,
-    /// Under a kept promise, when its group's next batch is signed.
+    /// When its group's next batch is signed. It has a promise already.
     Postponed,
-    /// Under that promise, now.
+    /// Now, since that batch is being signed.
     Due,
 }
 
@@ -299,10 +303,20 @@ impl Writes {
             && writes().all(|write| write.goal == Goal::Overwrite)
             && cx.outlook(cx.group_of(&self.id), cx.now).shortage.is_none();
         let goal = if is_blind { Goal::Overwrite } else { Goal::Update };
-        let (staked, clearing, read, timed, has_read_clocks, hold) = Default::default();
+        let (staked, clearing, read, timed, has_read_clocks) = Default::default();
+        let (hold, has_waited, joined) = Default::default();
         let call = Call::new(cx, (self.id, self.row), goal, kept);
-        let running =
-            Box::new(Running { call, staked, clearing, read, timed, has_read_clocks, hold });
+        let running = Box::new(Running {
+            call,
+            staked,
+            clearing,
+            read,
+            timed,
+            has_read_clocks,
+            hold,
+            has_waited,
+            joined,
+        });
         let call = &mut self.running.insert(running).call;
         (call.is_urgent, call.above) =
             (is_get, writes().map(|it| it.above).max().unwrap_or_default());
@@ -386,6 +400,7 @@ impl Writes {
             }
             match need {
                 Need::Nothing => return Stop::Waiting,
+                Need::Answer if self.postpones_answer(cx) => return Stop::Waiting,
                 Need::Answer => match self.answer(cx, host) {
                     Ok(None) => {}
                     Ok(Some(stop)) => return stop,
@@ -395,6 +410,45 @@ impl Writes {
                 Need::Failed(cause) => self.fail(cx, &cause),
             }
         }
+    }
+
+    /// Whether its functions wait for the next signed batch, so that a busy key's later operations can share this
+    /// write. If that batch has come, they join the call.
+    fn postpones_answer(&mut self, cx: &mut Context<impl Cipher>) -> bool {
+        let running = self.running.as_mut().expect("a call has made an offer");
+        let (group, ballot) = (running.call.group, running.call.ballot());
+        let is_prompt = |entry: &Entry| {
+            entry
+                .write
+                .as_ref()
+                .is_some_and(|it| it.is_prompt && it.above < ballot && it.turn.is_none())
+        };
+        // A rival's put may absorb an overwrite only if it began after all of that call's operations.
+        let may_grow = running.call.goal == Goal::Update && running.staked.is_none();
+        match self.next {
+            Next::Postponed => return true,
+            Next::Due => {
+                self.next = Next::Unplanned;
+                if may_grow && cx.shortage(group, 0).is_none() && self.entries.merge_more(is_prompt)
+                {
+                    running.joined = Some(self.last_arrival);
+                }
+                return false;
+            }
+            Next::Unplanned | Next::Column => {}
+        }
+        let is_busy = self.entries.all().len() > 1 || running.call.round().is_some();
+        let waits = is_busy
+            && may_grow
+            && cx.pacing.is_on()
+            && ballot.is_prepared()
+            && self.entries.merged().iter().all(is_prompt)
+            && !std::mem::replace(&mut running.has_waited, true);
+        if waits {
+            self.next = Next::Postponed;
+            cx.postpone(group, self.row);
+        }
+        waits
     }
 
     /// Answers the call's offer. Returns where it stops, unless it goes on.
@@ -409,7 +463,10 @@ impl Writes {
         }
         let Call { group, goal, began, .. } = running.call;
         let held_until = running.hold.as_ref().map(|it| it.until);
-        let parent = running.call.offer.clone().expect("an offer stands");
+        let mut parent = running.call.offer.clone().expect("an offer stands");
+        // It may no longer have been current when they came. Only a write shows that it was.
+        parent.is_settled &= running.joined.is_none();
+        let since = running.joined.unwrap_or(began);
         let mut scene = Scene::new(cx, parent, running.hold.as_ref())?;
         // No function runs while an earlier result of it may take effect, so only its last call counts.
         // Nor is that result signed again, since its operation may have been answered, and must not overtake a later one.
@@ -422,7 +479,7 @@ impl Writes {
             self.repeat(cx);
             return Ok(None);
         }
-        let outlook = cx.outlook(group, began);
+        let outlook = cx.outlook(group, since);
         scene.shortage = outlook.shortage.map(|it| (it.left, Cause::NoRoom { group, why: it.why }));
         // A member says that it has room again just before it answers a prepare.
         let is_unsure = match scene.shortage {
@@ -445,7 +502,7 @@ impl Writes {
             return Ok(None);
         }
         scene.times = match running.has_read_clocks {
-            true => cx.times(group, began).and_then(Result::ok),
+            true => cx.times(group, since).and_then(Result::ok),
             false => outlook.times,
         };
         if let Some(Parent { write, watermark, missing_under, .. }) =
