@@ -12,9 +12,9 @@ use quorate_net::Endpoint;
 use quorate_protocol::credential::Role;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rules::eras::Eras;
+use quorate_protocol::slab::Slab;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use rustix::time::{ClockId, clock_gettime};
-use slab::Slab;
 
 use crate::admin::Tap;
 use crate::certificate_log::CertificateLog;
@@ -79,7 +79,7 @@ pub(crate) fn spawn(
         inbox,
         map_cache_file: options.map_cache_file,
         certificate_log: options.certificate_log.map(CertificateLog::new),
-        in_flight: Slab::new(),
+        in_flight: Slab::default(),
         submitted: 0,
         ended: Vec::new(),
         review_at: None,

@@ -8,8 +8,8 @@ use prefetch_index::prefetch_index;
 use quorate_engine::composite::{Answer, Call, Mode, Update, Verdict};
 use quorate_engine::envelope::{Annotated, Content};
 use quorate_engine::transactions::version::{Change, History, Version};
+use quorate_protocol::slab::Slab;
 use quorate_protocol::time::{Micros, Now};
-use slab::Slab;
 
 use crate::client::{check_limits, micros, put};
 use crate::link::{Completion, Ended, Submission};
@@ -224,8 +224,8 @@ impl Queue {
             each(tag, finish.output(result), provenance);
         }
         if !is_running {
-            self.unfinished
-                .drain()
+            std::mem::take(&mut self.unfinished)
+                .into_iter()
                 .for_each(|(tag, finish)| each(tag, Err(finish.stopped()), None));
         }
     }

@@ -25,6 +25,7 @@ pub mod record;
 pub mod register;
 pub mod rotation;
 pub mod rules;
+pub mod slab;
 pub mod status;
 pub mod storage;
 pub mod table;

@@ -2,17 +2,15 @@
 
 use std::sync::Arc;
 
-use slab::Slab;
-
 use super::ops::lookup::Leaver;
 use super::ops::writes::RowId;
 use super::{Cause, Failure, Output, Success, Token};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::GroupId;
-use quorate_protocol::prefetch::prefetch;
 use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::register::{Choice, Read};
+use quorate_protocol::slab::Slab;
 use quorate_protocol::time::Micros;
 
 /// A serial number, and then a place in the slab. So a round whose job has ended reports to nobody.
@@ -128,13 +126,15 @@ impl Jobs {
     pub(crate) fn open(&mut self, job: Job) -> JobId {
         self.operations += usize::from(job.token.is_some());
         self.next_deadline = self.next_deadline.min(job.deadline);
-        let id = self.next_id(self.open.vacant_key());
+        let place = self.open.vacant();
+        let id = self.next_id(place);
         self.open.insert((id, job));
         id
     }
 
     pub(crate) fn open_call(&mut self, row: RowId) -> JobId {
-        let id = self.next_id(self.calls.vacant_key());
+        let place = self.calls.vacant();
+        let id = self.next_id(place);
         self.calls.insert((id, row));
         id
     }
@@ -158,7 +158,7 @@ impl Jobs {
 
     /// A hint that an operation is about to be used.
     pub(crate) fn prefetch(&self, job: JobId) {
-        self.open.get(place(job)).into_iter().for_each(prefetch);
+        self.open.prefetch(place(job));
     }
 
     pub(crate) fn is_open(&self, job: JobId) -> bool {
@@ -264,7 +264,7 @@ impl Jobs {
     pub(crate) fn overdue(&mut self, now: Micros) -> Vec<(JobId, Id)> {
         let mut overdue = Vec::new();
         self.next_deadline = Micros::MAX;
-        for (_, (job, Job { id, deadline, .. })) in &self.open {
+        for (job, Job { id, deadline, .. }) in self.open.iter() {
             match *deadline <= now {
                 true => overdue.push((*job, *id)),
                 false => self.next_deadline = self.next_deadline.min(*deadline),

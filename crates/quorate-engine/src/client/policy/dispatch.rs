@@ -280,7 +280,7 @@ impl<C: Cipher> Client<C> {
         let now = self.cx.now.steady;
         if let Some(until) = self.review_route(group) {
             self.next_departure = self.next_departure.min(until);
-            return None;
+            return;
         }
         let members = 3 * self.cx.faults() + 1;
         let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));

@@ -8,15 +8,20 @@ use super::Lookup;
 use crate::client::context::Context;
 use crate::client::jobs::News;
 use crate::client::ops::round::Round;
+use crate::client::ops::writes::STRIDE;
 use crate::client::policy::inflow::LARGE_VALUE;
 use crate::client::{Cipher, Times};
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::write::Flags;
+use quorate_protocol::prefetch::prefetch;
 use quorate_protocol::record::Fingerprint;
 use quorate_protocol::register::{Context as _, Read};
 use quorate_protocol::rules::columns::{self, Tally};
 use quorate_protocol::rules::tally;
 use quorate_protocol::wire::Cell;
+
+/// The processor prefetches the rest of a longer value by itself.
+const PREFETCHED_BYTES: usize = 512;
 
 /// What a pass over the open keys needs to know of the members.
 struct View<'a> {
@@ -149,6 +154,20 @@ impl Lookup {
         }
     }
 
+    /// A hint that these keys are about to be judged.
+    fn prefetch(&self, cx: &Context<impl Cipher>, numbers: impl Iterator<Item = usize>) {
+        let mut cells = SmallVec::<[_; STRIDE]>::new();
+        for number in numbers {
+            cx.jobs.prefetch(self.readers[number][0]);
+            cells.extend(self.source(number).and_then(|place| self.cell(place, number)));
+        }
+        for cell in cells {
+            if let Cell::Value(write) = cell {
+                prefetch(&write.ciphertext[..write.ciphertext.len().min(PREFETCHED_BYTES)]);
+            }
+        }
+    }
+
     /// Gives a verdict on each of the keys with these numbers that is still open.
     pub(super) fn judge(
         &self,
@@ -169,8 +188,13 @@ impl Lookup {
         let times = cx.read_times(round.group, self.sent);
         let mut view =
             View { columns, awaited, awaits_deferred, senders, watermark, times, absent: None };
-        let open = numbers.iter().map(|&number| usize::from(number));
-        let open = open.filter(|&number| !self.readers[number].is_empty());
-        open.map(|number| (number, self.settle_read(cx, &mut view, number))).collect()
+        let mut verdicts = Vec::with_capacity(self.open_count.min(numbers.len()));
+        for numbers in numbers.chunks(STRIDE) {
+            let open = numbers.iter().map(|&number| usize::from(number));
+            let open = open.filter(|&number| !self.readers[number].is_empty());
+            self.prefetch(cx, open.clone());
+            verdicts.extend(open.map(|number| (number, self.settle_read(cx, &mut view, number))));
+        }
+        verdicts
     }
 }

@@ -2,16 +2,12 @@
 //!
 //! Lookups, batches and timers name rows by number. Only a submission, or a message about one key, goes by its id.
 
-use slab::Slab;
-
 use super::Writes;
 use super::admission::Admission;
 use quorate_protocol::prefetch::prefetch;
 use quorate_protocol::record::Id;
+use quorate_protocol::slab::Slab;
 use quorate_protocol::table::{Table, table};
-
-/// With no row in use, it frees its room if that is for more than this many.
-const KEPT_ROOM: usize = 1 << 14;
 
 /// Names a row until its key's writes have ended, and then nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +24,7 @@ pub(crate) struct Rows {
 
 impl Rows {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { slab: Slab::new(), by_id: table(seed), generation: 0 }
+        Self { slab: Slab::default(), by_id: table(seed), generation: 0 }
     }
 
     pub(crate) fn find(&self, id: &Id) -> Option<RowId> {
@@ -52,35 +48,32 @@ impl Rows {
         let count = self.slab.len();
         let row = self.by_id.entry(id).or_insert_with(|| {
             self.generation = self.generation.wrapping_add(1);
-            let row = RowId { index: self.slab.vacant_key() as u32, generation: self.generation };
+            let row = RowId { index: self.slab.vacant() as u32, generation: self.generation };
             self.slab.insert(Writes::new(id, row, Admission::Waiting));
             row
         });
         let is_new = self.slab.len() > count;
-        (&mut self.slab[row.index as usize], is_new)
+        (self.slab.get_mut(row.index as usize).expect("a listed row is in use"), is_new)
     }
 
     pub(super) fn close(&mut self, row: RowId) -> Writes {
         let writes = self.slab.remove(row.index as usize);
         self.by_id.remove(&writes.id);
-        if self.slab.is_empty() && self.slab.capacity() > KEPT_ROOM {
-            self.slab = Slab::new();
-        }
         writes
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Writes> {
-        self.slab.iter().map(|(_, writes)| writes)
+        self.slab.iter()
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Writes> {
-        self.slab.iter_mut().map(|(_, writes)| writes)
+        self.slab.iter_mut()
     }
 
     /// A hint that these rows and their calls are about to be used.
     pub(crate) fn prefetch(&self, rows: impl Iterator<Item = RowId> + Clone) {
+        rows.clone().for_each(|row| self.slab.prefetch(row.index as usize));
         let rows = rows.filter_map(|row| self.slab.get(row.index as usize));
-        rows.clone().for_each(prefetch);
         rows.filter_map(|it| it.running.as_deref()).for_each(prefetch);
     }
 }
