@@ -44,6 +44,7 @@ A slot can come back before the sweep has finished. A merge would then see a rec
 compaction never moves such a record past its rule. Generations are not in the index, so they are dropped only by the sweep, and their rule is never lowered.
 
 Compacting every segment that has a dropped record would let a tiny namespace rewrite the whole log by rotating. The threshold of one part in 32 bounds that at 32 bytes moved for each one dropped.
+Keys that are given to another group don't count while more is free than the log takes, unless `log_slack_percent` is 0. Otherwise a new group had every old store rewritten at once, to free a part in n+1 of it.
 
 ## A failed sync
 

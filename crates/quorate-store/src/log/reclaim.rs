@@ -31,7 +31,7 @@ const MAX_LENGTH_PERCENT_WHEN_FULL: u64 = 90;
 /// The headers of moved frames take less than one part in this many of a segment, or than [`MIN_GAIN`] bytes.
 const HEADERS_SHARE: u64 = 1024;
 const MIN_GAIN: u64 = 4096;
-/// A segment is always compacted once one part in this many of its records is dropped. With no such
+/// A segment is compacted once one part in this many of its records is dropped. With no such
 /// threshold, a namespace with a record in each segment could have the whole log rewritten at will.
 const DROPPED_SHARE: u64 = 32;
 /// Unless it is overdue, compaction rests this many times as long as it has worked.
@@ -120,6 +120,14 @@ fn pressure(state: &State, appender: &Appender) -> Pressure {
     ))
 }
 
+/// Whether the records that a segment has dropped should leave the disk at once. Those that were only given to another
+/// group are mere garbage while the disk is roomy, or else a new group would have every old store rewritten.
+fn must_purge(state: &State, segment: &Segment, is_roomy: bool) -> bool {
+    let all = segment.totals.lock().sizes;
+    segment.dropped.load(Acquire) * DROPPED_SHARE >= all
+        && (!is_roomy || state.rules.retention().voids_some_of(segment))
+}
+
 fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appender) -> bool {
     let (live, all) = (segment.live_size(), segment.totals.lock().sizes);
     let cost = || {
@@ -139,7 +147,6 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
     live == 0
         || segment.has_bad_block.load(Acquire)
         || ((segment.name.is_log1() || segment.lacks_id_lists()) && may_migrate)
-        || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
         // Its garbage may be notes.
         || (pressure >= Pressure::Full && cost() * 100 <= segment.length() * MAX_LENGTH_PERCENT_WHEN_FULL)
@@ -176,9 +183,15 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     if newest.has_bad_block.load(Acquire) {
         return Some(newest.clone());
     }
+    let is_roomy = pressure < Pressure::Low
+        && appender.slack_percent > 0
+        && appender.room.free > segments.disk_bytes();
+    let is_due = |segment: &Segment| {
+        is_worth_compacting(segment, pressure, appender) || must_purge(state, segment, is_roomy)
+    };
     let worthwhile = (sealed.iter())
         .filter(|segment| unreadable.get(&segment.place).is_none_or(|&n| n < segment.live_size()))
-        .filter(|segment| is_worth_compacting(segment, pressure, appender));
+        .filter(|segment| is_due(segment));
     let fits = |segment: &Segment| appender.room.can_move(room_to_move(segment, false, appender));
     // Moved records may grow, and a piece must give back what it took.
     let goes_in_pieces = |segment: &Segment| {
@@ -203,7 +216,7 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     let limit =
         if pressure == Pressure::Critical { appender.segment_bytes } else { appender.limit() };
     let will_do = gain * DROPPED_SHARE >= limit
-        && is_worth_compacting(newest, pressure, appender)
+        && is_due(newest)
         && appender.room.can_move(room_to_move(newest, true, appender));
     emptiest.filter(|it| fits(it)).or(will_do.then_some(newest)).or(emptiest).cloned()
 }

@@ -117,14 +117,22 @@ impl Retention {
 
     /// Whether `segment` may hold a record that the changes in `scope` drop.
     pub fn touches(&self, scope: &Scope, segment: &Segment) -> bool {
+        scope.slots || self.voids(segment, scope.namespaces.iter())
+    }
+
+    /// Whether it may hold a record that a namespace's rule drops.
+    pub fn voids_some_of(&self, segment: &Segment) -> bool {
+        self.voids(segment, self.namespaces.keys())
+    }
+
+    fn voids<'a>(&self, segment: &Segment, mut of: impl Iterator<Item = &'a Namespace>) -> bool {
         let totals = segment.totals.lock();
-        let is_touched = |namespace: &Namespace| {
+        of.any(|namespace| {
             let found = totals.bound(*namespace).zip(self.namespaces.get(namespace));
             found.is_some_and(|(bound, rule)| {
                 bound.oldest_generation < rule.generation || segment.name.first < rule.until
             })
-        };
-        scope.slots || scope.namespaces.iter().any(is_touched)
+        })
     }
 }
 

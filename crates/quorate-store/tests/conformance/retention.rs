@@ -112,6 +112,21 @@ fn a_small_namespace_cannot_have_the_whole_log_rewritten() {
 }
 
 #[test]
+fn keys_that_are_given_away_do_not_have_the_whole_log_rewritten() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, mut model) = (open(dir.path()), Model::default());
+    shared(&mut store, &mut model);
+    let end = store.reader.feed_end();
+    // A later sweep ends only after the step of compaction that follows the first.
+    for share in [8, 4] {
+        model.commit(&mut store, &keep(|kept| kept % share != 0));
+        eventually(|| store.reader.usages() == model.usages());
+    }
+    assert_eq!(store.reader.feed_end(), end, "records were moved");
+    model.check(&store.reader);
+}
+
+#[test]
 fn no_namespaces_generation_or_clock_spoils_anothers_bound() {
     const NAMESPACES: u64 = 10_000;
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());

@@ -89,9 +89,9 @@ fn the_scrub_finds_a_bad_record_and_a_restart_finds_it_again() {
 fn compaction_finds_a_bad_record_and_keeps_its_segment_until_it_is_gone() {
     let (image, mut model) = filled();
     let (dir, mut author) = (image.restore(), Author::default());
-    let mut store = open(dir.path());
+    let mut store = quorate_store::open(&dir, Options { slack_percent: 0, ..options() }).unwrap();
     let file = rot(dir.path(), &model, &key(2));
-    // A segment is compacted once some of it is dropped.
+    // With no slack, a segment is compacted once some of it is dropped.
     let dropped = [0, 1, 4, 5].map(|n| slot(&key(n).id));
     let keep_only = Some(SlotSet::from_fn(|slot| !dropped.contains(&slot)));
     model.commit(&mut store, &Commit { keep_only, ..Commit::default() });
