@@ -128,6 +128,9 @@ fn a_base_that_is_older_than_the_grace_still_has_the_unchanged_keys() {
     let (mut old, new) = (TestCluster::start(2), TestCluster::start(1));
     let (first, here, client) = (fill(&old), new.dir.path(), old.client());
     succeeds(quorate(&old, here, "backup-key key"));
+    // No step may have the keys, since that would outrank every range.
+    let settle = |name| _ = settled_backup(&old, here, name);
+    settle("filled");
     succeeds(backup(&old, here, "0 --shard 1/2"));
     add_files(&here.join("0"), &here.join("late"), "");
     succeeds(backup(&old, here, "0 --shard 2/2"));
@@ -135,7 +138,7 @@ fn a_base_that_is_older_than_the_grace_still_has_the_unchanged_keys() {
         files(&here.join("0"), "part-").iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
     // A second process copies the same slots after that point, while some keys have other values.
     while_changed(&client, 200..400, || _ = succeeds(backup(&old, here, "late --shard 2/2")));
-    settled_backup(&old, here, "settled");
+    settle("changed");
 
     client.put("user/1", "changed").wait().unwrap();
     client.put("user/4", "balance 4").wait().unwrap();
@@ -148,16 +151,21 @@ fn a_base_that_is_older_than_the_grace_still_has_the_unchanged_keys() {
     while_changed(&client, 100..120, || _ = succeeds(backup(&old, here, "1 --base 0 --shard 1/2")));
     fails(quorate(&old, here, "check-backup 1 --identity key"), "not a finished backup");
     add_files(&here.join("late"), &here.join("1"), "-0000000000-");
-    succeeds(backup(&old, here, "1 --base 0 --shard 2/2"));
-    assert!(own_bytes(&here.join("1")) < full / 50);
+    let stores_little = |name: &str, said: String| {
+        let changes: usize =
+            said.split("stores ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+        assert!(changes < 60 && own_bytes(&here.join(name)) < full / 10, "{said}");
+    };
+    stores_little("1", succeeds(backup(&old, here, "1 --base 0 --shard 2/2")));
 
     // Both go back to values that the first backup's parts still have.
     client.put("user/1", "balance 1").wait().unwrap();
     client.put("user/2", "balance 2").wait().unwrap();
     client.delete("created").wait().unwrap();
     outlast(&mut old, here, "1");
-    assert!(succeeds(backup(&old, here, "2 --base 1")).contains("Comparing every key"));
-    assert!(own_bytes(&here.join("2")) < full / 50);
+    let said = succeeds(backup(&old, here, "2 --base 1"));
+    assert!(said.contains("Comparing every key"), "{said}");
+    stores_little("2", said);
     for (name, expected) in [("0", &first), ("1", &second), ("2", &first)] {
         assert!(restored(&old, &new, here, name) == *expected, "{name}");
         let export = succeeds(quorate(&new, here, "export -"));

@@ -130,7 +130,7 @@ fn a_stream_of_appends_has_each_element_once_and_follows_any_other_edit() {
         }
         count
     };
-    let texts = Vec::from_iter((0..400).map(|n| format!("{n:0200}")));
+    let texts = Vec::from_iter((0..420).map(|n| format!("{n:0200}")));
     let push = |numbers: std::ops::Range<usize>| {
         Vec::from_iter(["RPUSH", "log"].into_iter().chain(texts[numbers].iter().map(|it| &**it)))
     };
@@ -141,7 +141,8 @@ fn a_stream_of_appends_has_each_element_once_and_follows_any_other_edit() {
     for first in (102..150).step_by(3) {
         assert_eq!(after(&push(first..first + 3)), 3, "from {first}");
     }
-    let edits: [&[&str]; 8] = [
+    let edits: [&[&str]; 9] = [
+        &["LTRIM", "log", "5", "-1"],
         &["LSET", "log", "70", "edited"],
         &["LTRIM", "log", "0", "119"],
         &["LINSERT", "log", "BEFORE", &texts[40], "inserted"],

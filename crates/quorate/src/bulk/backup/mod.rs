@@ -52,6 +52,8 @@ use crate::times::{self, date};
 
 /// How many groups one process copies at once.
 const MOST_GROUPS: usize = 8;
+/// How many threads it may have beyond one for each of those. Each takes about 75 MB.
+const SPARE_COPIERS: usize = 4;
 
 /// Write every key and value to an encrypted, signed backup. Run it again to resume
 #[derive(Debug, clap::Args)]
@@ -106,7 +108,9 @@ impl Backup {
         };
         let groups = client.map().layout.groups.len().min(MOST_GROUPS);
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let copiers = (0..cores.clamp(groups, groups * COPIERS_A_GROUP)).map(copier);
+        let copiers = (0..cores
+            .clamp(groups, (groups * COPIERS_A_GROUP).min(groups + SPARE_COPIERS)))
+            .map(copier);
         let copiers = copiers.collect::<Result<Vec<_>>>()?;
         let steps =
             Steps { directory, client, settings, keep: self.keep, reading, skipped, own: None };
