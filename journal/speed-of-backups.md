@@ -1,0 +1,77 @@
+# The speed of backups and restores
+
+## The targets
+
+A backup should do 250,000 keys a second for each group, and a restore 80% of the rate of plain puts. A restore point should hold writes for at most 250 ms at a round trip of 5 ms, and raise a put's p99 by at most half at 40,000 writes a second.
+
+**None of them is shown to be met, except the hold.** `bench/backups` ran on builds without LTO, with 300 B values and the stores in memory. Servers, command and load shared four cores with other work, on a machine of 32 whose load was 40 to 120.
+So the CPU times are about right beside one another, the rates are low, and the latencies are mostly the neighbours'. Each figure is a single run.
+
+## Where it stood
+
+| 500,000 keys, f = 1, one `mixed` liar | Keys a second | Command's µs a key | Servers' |
+|---|---|---|---|
+| Plain puts | 45,000 | 16 | 28 |
+| Plain gets | 114,000 | 7 | 3 |
+| A backup | 44,000 | 16 | 12 |
+| A restore, of half the keys | 17,000 | 55 | 60 |
+
+The restore was the worst gap. The first guess was that its conditional puts were to blame. They are not: every put takes two rounds. The cause was small batches. A job opened four clients and gave them 64 operations in turn,
+from a window of a few hundred, so a signature, a packet and a commit served a few dozen keys.
+
+## Each change by itself
+
+| Change | Before | After |
+|---|---|---|
+| A restore on one client in place of four | 55 + 60 µs, 17,000 keys/s | 40 + 44 µs, 20,000 |
+| Two clients, runs of 256 and 1,024 in flight | The same | 44 + 48 µs, 21,000 |
+| The same with 4,096 in flight | The same | 39 + 40 µs, 31,000 |
+| A backup on one client in place of four | 16 + 12 µs, 44,000 | 13.5 + 8.8 µs, 43,000 |
+| Three threads for its group, each on one client | 43,000 | 91,000, at the same CPU |
+| A scan's reads go through a mailbox in runs, with no future for each. It also hashes each name once, and reuses a part's buffer | 14.4 µs in the command | 9.0 µs |
+| A snapshot's gets go in runs of 256, at 5 ms | Servers 6.6 to 11.7 µs | 5.5 to 8.1 µs |
+| A restore opens two parts ahead on other threads | Hashing and decrypting were half of its first reading | Not timed apart |
+
+So a job now opens one client for each 512 operations in flight. A restore with no `--prefix` lets its calls queue for 60 ms, and not 10, since its applications are down meanwhile. Other namespaces pay for that.
+A larger window for a backup gained too (59,000 with 2,048), but live traffic would wait behind it, so it got threads instead. Each takes about 75 MB, and twelve took 940 MB, so there are at most four more than groups.
+
+## All together
+
+The two builds ran at the same time on the same cores, with 500,000 keys, f = 1 and no liar. The later one also has other work on the client and the replica, which the plain puts show. The backups ran beside 2,000 puts a second.
+
+| | Before | After |
+|---|---|---|
+| Plain puts: a second, and µs in all | 22,300, 59 | 27,600, 52 |
+| A backup: keys a second, and the command's µs | 21,900, 22.8 | 41,800, 13.9 |
+| A restore: keys a second, and µs in all | 11,100, 141 | 16,300, 82 |
+| That as a share of plain puts, by rate and by CPU | 50%, 42% | 59%, 63% |
+| Live puts' p99 without the backup, and beside it | 23, 79 ms | 24, 80 ms |
+
+| With `mixed` liars | Backup: keys/s, command's µs, MiB | Restore: keys/s, µs in all, MiB |
+|---|---|---|
+| f = 1, 100,000 keys | 48,000, 18, 281 | 32,000, 72, 323 |
+| f = 1, 1,000,000 keys | 111,000, 11.5, 355 | 27,000, 87, 384 |
+| f = 3, 50,000 keys | 6,700, 59, 252 | 5,200, 403, 252 |
+| f = 3, 500,000 keys | 19,000, 22, 295 | 11,200, 238, 353 |
+
+At f = 3 plain puts did 11,900 a second at 186 µs, so the larger restore reached 94% by rate and 78% by CPU. Plain puts beside one liar ranged from 22,000 to 79,000 a second, with its moods and the neighbours.
+The benchmark subtracts the live load's cost from the servers' time, and that went below zero in several backups, since a busy server batches live puts better.
+
+## Restore points
+
+These had f = 1, a round trip of 5 ms, and a point each 30 s, which is twice as often as the default. Four cores could not carry 40,000 puts a second.
+
+| Puts a second | Their median and p99 without points | With them | Skipped |
+|---|---|---|---|
+| 10,000, one liar | 26, 62 ms | 33, 243 ms | None of 2 |
+| 15,000, no liar | 32, 326 ms | 40, 459 ms | None of 3 |
+
+A hold is cut off at 230 ms. The last three rounds of a point took 70 to 280 ms in all, apart from one point whose process stalled for most of a second. The longest gap between two live puts was 253 and 304 ms, against 55 and 196 with no points.
+The slow seconds were spread over each step's first round, which read 250,000 to 330,000 keys in 7 to 11 s on the servers' own cores. So this does not tell whether a step's burst needs pacing.
+
+## What stands between this and the targets
+
+- **A backup** takes 9 to 14 µs a key in the command, of which a plain get is 7. The rest is age's encryption and zeroing, and the hashes of the part and the index. Six threads at that cost could do 400,000 keys a second, if each had a core. That has not been run.
+- **A restore** is plain puts, a scan that checks them, and two readings of the backup. At f = 1 those three extras are about half as much again as the puts, so 80% is out of reach there unless the check compares listed fingerprints with those that the puts returned, and gets nothing.
+  Its one reading thread takes about 7 µs a key, and every shard reads the whole backup twice. That bounds a restore of two billion keys to hours, however many shards run. In the same namespace a shard could skip other slots' ranges, but not their pages.
+- **A step** must read faster than others write. Its first round ran at only 25,000 to 43,000 keys a second here, since the window takes a busy core's delay for a queue, and widens only once rounds stop shrinking.
