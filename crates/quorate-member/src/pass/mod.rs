@@ -177,7 +177,7 @@ impl Passes {
     ///
     /// A replica that does not vote may hand it a batch with no write wanted, which saves fetching that.
     pub fn acceptor_mut(&mut self, namespace: &Namespace) -> Option<&mut Acceptor> {
-        Some(&mut self.namespaces.get_mut(namespace)?.books_mut().acceptor)
+        self.namespaces.acceptor_mut(namespace)
     }
 
     /// The bounds that hold for all of its slots.
@@ -707,7 +707,7 @@ impl Passes {
         self.view.begin_commit();
         self.follower.begin_commit();
         let names = self.in_flight.insert(self.namespaces.take_uncommitted());
-        let take = |name| Some(self.namespaces.get_mut(name)?.books_mut().take_part(&self.view));
+        let take = |name| self.namespaces.take_part(name, &self.view);
         let is_empty = |it: &Part| {
             it.update.keys.is_empty() && it.update.dead.is_none() && it.ledger.is_none()
         };

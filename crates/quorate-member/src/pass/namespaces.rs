@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use super::api::Output;
+use super::api::{Output, Part};
 use super::namespace::Pass;
 use super::view::{Context, View};
+use crate::acceptor::Acceptor;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::{Micros, Now};
@@ -29,6 +30,13 @@ impl Timers {
         if old != Some(at) {
             self.by_time.remove(&(old.unwrap_or(Micros::MAX), namespace));
             self.by_time.extend((at < Micros::MAX).then_some((at, namespace)));
+        }
+    }
+
+    /// Sets the time unless it is earlier already.
+    fn advance(&mut self, namespace: Namespace, at: Micros) {
+        if at < self.by_name.get(&namespace).copied().unwrap_or(Micros::MAX) {
+            self.set(namespace, at);
         }
     }
 
@@ -78,6 +86,8 @@ pub(super) struct Namespaces {
     passes: BTreeMap<Namespace, Pass>,
     /// Those that have had an event since they were last polled.
     touched: BTreeSet<Namespace>,
+    /// Those of which only the acceptor has. One may occur several times.
+    served: Vec<Namespace>,
     polls: Timers,
     commits: Timers,
     lookups: Timers,
@@ -114,6 +124,20 @@ impl Namespaces {
         Some(pass)
     }
 
+    /// What is done to an acceptor alone concerns the rest of its pass only at the next tick.
+    pub(super) fn acceptor_mut(&mut self, namespace: &Namespace) -> Option<&mut Acceptor> {
+        let pass = self.passes.get_mut(namespace)?;
+        if self.served.last() != Some(namespace) {
+            self.served.push(*namespace);
+        }
+        Some(&mut pass.books_mut().acceptor)
+    }
+
+    /// The pass has nothing new to do until that commit lands.
+    pub(super) fn take_part(&mut self, namespace: &Namespace, view: &View) -> Option<Part> {
+        Some(self.passes.get_mut(namespace)?.books_mut().take_part(view))
+    }
+
     pub(super) fn for_each(&mut self, edit: impl FnMut(&mut Pass)) {
         self.touched.extend(self.passes.keys());
         self.passes.values_mut().for_each(edit);
@@ -127,6 +151,7 @@ impl Namespaces {
     pub(super) fn remove(&mut self, namespace: &Namespace) {
         self.passes.remove(namespace);
         self.touched.remove(namespace);
+        self.served.retain(|it| it != namespace);
         self.indexed.remove(namespace);
         self.fresh.remove(namespace);
         for timers in [&mut self.polls, &mut self.commits, &mut self.lookups] {
@@ -142,6 +167,13 @@ impl Namespaces {
         cx: Context,
         out: &mut Vec<Output>,
     ) -> Result<Vec<Namespace>, Damaged> {
+        while let Some(namespace) = self.served.pop() {
+            let pass = self.passes.get_mut(&namespace).expect("only open namespaces are served");
+            let notices = pass.books_mut().acceptor.take_notices();
+            out.extend(notices.into_iter().map(|notice| Output::Notice(namespace, notice)));
+            self.polls.advance(namespace, pass.next_tick().min(pass.books().acceptor.next_wake()));
+            self.commits.advance(namespace, pass.books().commit_by());
+        }
         self.touched.extend(self.polls.due(cx.now));
         let (patience, least) =
             (cx.view.settings.patience, TICK_EACH * self.passes.len() as Micros);
@@ -171,7 +203,7 @@ impl Namespaces {
     }
 
     pub(super) fn next_wake(&self) -> Micros {
-        if self.touched.is_empty() { self.polls.next() } else { 0 }
+        if self.touched.is_empty() && self.served.is_empty() { self.polls.next() } else { 0 }
     }
 
     /// When a commit must begin, as of the last poll.
@@ -184,7 +216,7 @@ impl Namespaces {
         std::mem::take(&mut self.commits)
             .by_name
             .into_keys()
-            .chain(self.touched.iter().copied())
+            .chain(self.touched.iter().chain(&self.served).copied())
             .collect()
     }
 

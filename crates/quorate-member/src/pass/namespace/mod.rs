@@ -102,6 +102,10 @@ impl Pass {
         &mut self.books
     }
 
+    pub(super) fn next_tick(&self) -> Micros {
+        self.next_tick
+    }
+
     pub(super) fn receipts_mut(&mut self) -> &mut Receipts {
         &mut self.receipts
     }
