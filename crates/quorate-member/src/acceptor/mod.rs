@@ -31,7 +31,7 @@ pub use api::*;
 use id_map::{Hashed, IdMap};
 use minimum::Ceilings;
 use queue::{Deferred, Queue, Said, Scene, Waiter};
-use recent::{Place, Recent, Watches};
+use recent::{Place, Recent, Watcher, Watches};
 use tops::Tops;
 
 use crate::SessionId;
@@ -45,7 +45,7 @@ use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::formats::write::Link;
 use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::rules::quorum::Faults;
-use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::MAX_OFFER;
 
 /// How often the minimum ballot moves and old batches are forgotten.
@@ -63,6 +63,17 @@ const SHORT_QUEUE: usize = 16;
 struct Active {
     queue: Queue,
     watches: Option<Box<Watches>>,
+}
+
+impl Active {
+    /// The session's put no longer waits, so it needs no other write's certificate.
+    #[inline]
+    fn end_put(&mut self, session: SessionId) {
+        self.watches.take_if(|watches| {
+            watches.end(Watcher { session, is_put: true });
+            watches.len() == 0 && watches.ballot().is_none()
+        });
+    }
 }
 
 /// How much of each bounded thing the active keys hold.
@@ -284,9 +295,11 @@ impl Acceptor {
         self.recent.batch(root)
     }
 
-    /// The key's highest write for which a writer has forwarded votes lately.
+    /// The key's highest write for which a writer has forwarded votes lately, unless the store shows a later one.
     pub fn certified(&self, id: &Id) -> Option<Arc<Certified>> {
-        self.active(id)?.watches.as_ref()?.certified(&self.recent)
+        let watches = self.active(id)?.watches.as_ref()?;
+        let top = self.durable_top(id).map(|top| top.rank.ballot);
+        (watches.ballot() >= top).then(|| watches.certified(&self.recent))?
     }
 
     /// The header of a top that was replaced lately, and those of its ancestors down to the first that
@@ -445,7 +458,10 @@ impl Acceptor {
     /// have signed.
     pub fn leave(&mut self, now: Micros, session: SessionId, id: Id, ballot: Ballot) {
         self.now = now;
-        self.change(self.hashed(&id), |active, _, _| active.queue.leave(session, ballot));
+        self.change(self.hashed(&id), |active, _, _| {
+            active.queue.leave(session, ballot);
+            active.end_put(session);
+        });
     }
 
     /// Takes in the `wanted` writes of a batch, from its writer's session or from a peer. Returns those
@@ -478,15 +494,22 @@ impl Acceptor {
 
     /// Sends `session` the key's first certified write at or above `least`, if one comes soon.
     pub fn watch(&mut self, now: Micros, session: SessionId, id: Id, least: Ballot) {
+        self.add_watch(now, Watcher { session, is_put: false }, id, least);
+    }
+
+    /// The same for a put that waits for its turn, and that such a write would absorb. It ends with that turn.
+    pub fn watch_for_put(&mut self, now: Micros, session: SessionId, id: Id, least: Ballot) {
+        self.add_watch(now, Watcher { session, is_put: true }, id, least);
+    }
+
+    fn add_watch(&mut self, now: Micros, watcher: Watcher, id: Id, least: Ballot) {
         self.now = now;
         if self.load.watches >= self.settings.waiters {
             return;
         }
         let key = self.hashed(&id);
-        let answer = self.change_with_recent(key, |active, scene, _, recent| {
-            let watches = active.watches.get_or_insert_default();
-            watches.wanted_until = scene.now + SECOND;
-            watches.watch(recent, session, least)
+        let answer = self.change_with_recent(key, |active, _, _, recent| {
+            active.watches.get_or_insert_default().watch(recent, watcher, least)
         });
         let top = self.tops.place(key).and_then(|(place, _)| self.recent.write(place, 0));
         let top = || match top.filter(|top| top.header().ballot >= least)? {
@@ -755,7 +778,10 @@ impl Acceptor {
                 self.stage_top(key, Top { rank, state }, Some(write), place.map(|it| it.at(index)));
             }
             if is_active {
-                self.change(key, |active, _, _| active.queue.accepted(rank.ballot));
+                self.change(key, |active, _, _| {
+                    active.queue.accepted(rank.ballot);
+                    session.inspect(|it| active.end_put(*it));
+                });
             }
             return true;
         } else {
@@ -782,10 +808,11 @@ impl Acceptor {
             for (index, key) in part.iter().zip(keys) {
                 let Some(Active { queue, watches }) = self.active.get(key) else { continue };
                 awaited.push(key.id);
-                if queue.tail() > batch.writes()[index].header().ballot {
+                let ballot = batch.writes()[index].header().ballot;
+                if queue.tail() > ballot {
                     tails.push((index, queue.tail()));
                 }
-                if watches.as_ref().is_some_and(|it| it.len() > 0 || self.now < it.wanted_until) {
+                if watches.as_ref().is_some_and(|it| it.await_votes(ballot)) {
                     self.notices.extend(self.recent.want_votes(batch.root()));
                 }
             }

@@ -170,15 +170,20 @@ impl Recent {
     }
 }
 
+/// Whom a watch serves. A session's reads go on watching when its put has had its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Watcher {
+    pub(super) session: SessionId,
+    pub(super) is_put: bool,
+}
+
 /// The sessions that wait for one of a key's writes to be certified, and the highest that has been.
 #[derive(Debug, Default)]
 pub(super) struct Watches {
     /// Each with the lowest ballot that is of use to it.
-    sessions: BTreeMap<SessionId, Ballot>,
+    sessions: BTreeMap<Watcher, Ballot>,
     /// Nobody has verified it. Only a writer of the namespace can have sent a false one.
     certified: Option<(Certificate, Place)>,
-    /// Until then, writers are asked for their votes even if nobody waits yet.
-    pub(super) wanted_until: Micros,
 }
 
 impl Watches {
@@ -186,7 +191,12 @@ impl Watches {
         self.sessions.len()
     }
 
-    fn ballot(&self) -> Option<Ballot> {
+    /// Whether the certificate of a write at `ballot` would serve a session.
+    pub(super) fn await_votes(&self, ballot: Ballot) -> bool {
+        self.sessions.values().any(|least| *least <= ballot)
+    }
+
+    pub(super) fn ballot(&self) -> Option<Ballot> {
         self.certified.as_ref().map(|(certificate, _)| certificate.chosen.header.ballot)
     }
 
@@ -200,14 +210,18 @@ impl Watches {
     pub(super) fn watch(
         &mut self,
         recent: &Recent,
-        session: SessionId,
+        watcher: Watcher,
         least: Ballot,
     ) -> Option<Notice> {
         if self.ballot() >= Some(least) {
-            return Some(Notice::Certified(session, self.certified(recent)?));
+            return Some(Notice::Certified(watcher.session, self.certified(recent)?));
         }
-        self.sessions.entry(session).and_modify(|own| *own = least.min(*own)).or_insert(least);
+        self.sessions.entry(watcher).and_modify(|own| *own = least.min(*own)).or_insert(least);
         None
+    }
+
+    pub(super) fn end(&mut self, watcher: Watcher) {
+        self.sessions.remove(&watcher);
     }
 
     pub(super) fn certify(
@@ -221,7 +235,7 @@ impl Watches {
             self.certified = Some((certificate, place));
             let shown = self.certified(recent).expect("it was just set");
             let served = self.sessions.extract_if(.., |_, least| *least <= ballot);
-            out.extend(served.map(|(session, _)| Notice::Certified(session, shown.clone())));
+            out.extend(served.map(|(it, _)| Notice::Certified(it.session, shown.clone())));
         }
     }
 }

@@ -112,7 +112,7 @@ impl<S: Storage> Replica<S> {
                 let shown =
                     self.acceptor(set, &key).bound_for_queued(&key.id, self.top(set, &key).rank);
                 let (now, least) = (self.now.steady, shown.ballot.next().unwrap_or(shown.ballot));
-                self.acceptor_mut(set, &key).watch(now, session, key.id, least);
+                self.acceptor_mut(set, &key).watch_for_put(now, session, key.id, least);
             }
             for (key, why) in refusals {
                 self.decline(session, key.id, Some(ballot), Err(why.into()));

@@ -380,3 +380,24 @@ fn a_final_top_above_the_minimum_still_refuses_lower_ballots() {
     assert_eq!(rig.acceptor.durable_top(&ID).map(|it| it.rank), Some(at(9).rank()));
     assert!(!rig.accept(at(8)));
 }
+
+/// Each time costs every member a message, and the writer ten.
+#[test]
+fn a_writer_is_asked_for_its_votes_only_if_they_would_serve_a_watch() {
+    let asks = |rig: &mut Rig, counter| {
+        assert!(rig.accept(at(counter)));
+        rig.commit();
+        rig.notices().iter().any(|it| matches!(it, Notice::WantVotes(..)))
+    };
+    let mut rig = Rig::new();
+    assert!(!asks(&mut rig, 4));
+    assert_eq!((rig.prepare(5), rig.prepare(6)), (Promised, Queued));
+    rig.acceptor.watch_for_put(0, 6, ID, ballot(6));
+    assert!(!asks(&mut rig, 5), "it had its promise before the put came");
+    assert!(!asks(&mut rig, 6), "it is the put's own");
+    assert!(!asks(&mut rig, 7));
+    // A read must end however fast its own client writes the key.
+    rig.acceptor.watch(0, 9, ID, ballot(9));
+    rig.acceptor.watch_for_put(0, 9, ID, ballot(9));
+    assert!(!asks(&mut rig, 8) && asks(&mut rig, 9));
+}
