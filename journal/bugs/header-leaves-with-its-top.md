@@ -13,4 +13,4 @@ It would have to ask the old owners, who refuse the key by then and may have ret
 **Tests.** The schedule `update-outlives-its-rivals` fails without the fix. `an_update_that_lost_before_a_move_learns_so` was an expected failure.
 `known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost` shows the rest.
 
-**Cost.** A merging replica now keeps headers, within the same bound as a voter. A voter's batches have mostly expired by the time that their tops leave.
+**Cost.** A merging replica now keeps headers, within the same bound as a voter. A voter with a large table [keeps such a top until its batch has expired](../batches-on-the-replica.md#a-wrong-guess).
