@@ -32,6 +32,12 @@ struct Cell {
     serial: Serial,
 }
 
+impl Cell {
+    fn is_below(&self, minimum: Ballot) -> bool {
+        self.top.rank.ballot < minimum
+    }
+}
+
 /// What the store shows until a top's commit lands: the key's last top from an earlier commit.
 #[derive(Clone, Copy)]
 struct Hidden {
@@ -333,17 +339,15 @@ impl Tops {
     /// Once a top is below the minimum, it is overdue if it is open. Otherwise it leaves the table as
     /// soon as the store shows it.
     fn review(&mut self, key: Hashed) {
-        let Some(cell) = self.cells.get(key).filter(|cell| self.is_passed(cell)) else { return };
+        let Some(cell) = self.cells.get(key).filter(|cell| cell.is_below(self.minimum)) else {
+            return;
+        };
         if cell.top.is_open() {
             self.overdue.insert((cell.top.rank.ballot, key.id));
         } else if cell.serial < self.unlanded {
             self.gone.extend(cell.place);
             self.cells.remove(key);
         }
-    }
-
-    fn is_passed(&self, cell: &Cell) -> bool {
-        cell.top.rank.ballot < self.minimum
     }
 
     /// When the sweep is due to go on. It never waits in a table that has only one slice.
@@ -363,8 +367,7 @@ impl Tops {
         self.needs_sweep &= self.swept > 0;
         let (places, end, minimum) = (self.cells.places(), self.swept + SLICE, self.minimum);
         let cells = self.cells.in_places(self.swept..end.min(places));
-        let passed =
-            cells.filter(|(_, cell)| cell.top.rank.ballot < minimum && !cell.top.is_open());
+        let passed = cells.filter(|(_, cell)| cell.is_below(minimum) && !cell.top.is_open());
         let mut leaving = Vec::new();
         for (id, cell) in passed {
             match places > SLICE && cell.place >= Some(recent) {
