@@ -4,7 +4,7 @@
 
 A backup should do 250,000 keys a second for each group, and a restore 80% of the rate of plain puts. A restore point should hold writes for at most 250 ms at a round trip of 5 ms, and raise a put's p99 by at most half at 40,000 writes a second.
 
-**None of them is shown to be met, except the hold.** `bench/backups` ran on builds without LTO, with 300 B values and the stores in memory. Servers, command and load shared four cores with other work, on a machine of 32 whose load was 40 to 120.
+**None of them is shown to be met.** `bench/backups` ran on builds without LTO, with 300 B values and the stores in memory. Servers, command and load shared four cores with other work, on a machine of 32 whose load was 40 to 120.
 So the CPU times are about right beside one another, the rates are low, and the latencies are mostly the neighbours'. Each figure is a single run.
 
 ## Where it stood
@@ -28,7 +28,7 @@ from a window of a few hundred, so a signature, a packet and a commit served a f
 | The same with 4,096 in flight | The same | 39 + 40 µs, 31,000 |
 | A backup on one client in place of four | 16 + 12 µs, 44,000 | 13.5 + 8.8 µs, 43,000 |
 | Three threads for its group, each on one client | 43,000 | 91,000, at the same CPU |
-| A scan's reads go through a mailbox in runs, with no future for each. It also hashes each name once, and reuses a part's buffer | 14.4 µs in the command | 9.0 µs |
+| A scan's reads go through a mailbox in runs, with no future for each. It also hashes each name once, and reuses a part's buffer | 14.4 µs in the command | 9.0 µs, on a later build and a quieter machine. There the unchanged command took 11.7 to 15.1 |
 | A snapshot's gets go in runs of 256, at 5 ms | Servers 6.6 to 11.7 µs | 5.5 to 8.1 µs |
 | A restore opens two parts ahead on other threads | Hashing and decrypting were half of its first reading | Not timed apart |
 
