@@ -176,6 +176,12 @@ impl Client {
         Self { expected: bytes, ..self }
     }
 
+    /// Whether new operations wait for a later batch, so that its caller loses little by gathering them too.
+    #[doc(hidden)]
+    pub fn is_gathering(&self) -> bool {
+        self.shared.link.is_gathering()
+    }
+
     /// A clone with the timeout of its options, for work that outlasts a call.
     pub(crate) fn with_own_timeout(&self) -> Self {
         self.with_timeout(self.shared.options.timeout)

@@ -5,6 +5,8 @@ mod budget;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task;
 use std::time::Duration;
@@ -127,6 +129,8 @@ impl Queue {
 struct Shared {
     queue: Mutex<Queue>,
     report: Mutex<Report>,
+    /// Whether the thread last waited for more than one submission.
+    is_gathering: AtomicBool,
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -156,7 +160,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         cpu_time,
         tap: Arc::default(),
     });
-    let shared = Arc::new(Shared { queue, report });
+    let shared = Arc::new(Shared { queue, report, is_gathering: false.into() });
     (Link { shared: shared.clone(), waker }, Inbox(shared))
 }
 
@@ -192,6 +196,10 @@ impl Link {
             lock(&shared.queue).note_call();
             waker.wake();
         }
+    }
+
+    pub(crate) fn is_gathering(&self) -> bool {
+        self.shared.is_gathering.load(Relaxed)
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -286,6 +294,7 @@ pub(crate) struct Inbox(Arc<Shared>);
 impl Inbox {
     /// Whether fewer than `count` submissions are queued. If so, reaching that many wakes the thread.
     pub(crate) fn may_sleep(&self, count: usize) -> bool {
+        self.0.is_gathering.store(count > 1, Relaxed);
         let mut queue = lock(&self.0.queue);
         queue.wake_at = (queue.submissions.len() < count).then_some(count);
         queue.wake_at.is_some()

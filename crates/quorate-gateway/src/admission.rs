@@ -1,11 +1,11 @@
 //! How many connections may be open, and who gives way when that many are.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
 
+use crate::heartbeat::Watch;
 use crate::limits::MAX_CONNECTIONS;
 
 /// Descriptors for the threads' pollers, the metrics server's 64 connections, files and look-ups.
@@ -23,24 +23,16 @@ pub(crate) fn max_connections(descriptors: usize, links: usize) -> usize {
 pub(crate) struct Strangers(Mutex<BTreeMap<i64, Stranger>>);
 
 struct Stranger {
-    evict: CancellationToken,
+    watch: Arc<Watch>,
     closed: oneshot::Receiver<()>,
 }
 
 impl Strangers {
-    /// Lists a connection, and returns a future that runs it until it ends or is evicted.
-    pub(crate) fn admit<F: Future>(
-        &self,
-        id: i64,
-        connection: F,
-    ) -> impl Future<Output = Option<F::Output>> + use<F> {
-        let (evict, (closing, closed)) = (CancellationToken::new(), oneshot::channel());
-        self.all().insert(id, Stranger { evict: evict.clone(), closed });
-        async move {
-            let ended = evict.run_until_cancelled(connection).await;
-            drop(closing);
-            ended
-        }
+    /// Lists a connection, whose task runs under this watch. It must drop the result when it has closed.
+    pub(crate) fn admit(&self, id: i64, watch: Arc<Watch>) -> oneshot::Sender<()> {
+        let (closing, closed) = oneshot::channel();
+        self.all().insert(id, Stranger { watch, closed });
+        closing
     }
 
     /// Call once a connection has logged in, or has ended.
@@ -51,7 +43,7 @@ impl Strangers {
     /// Closes the oldest, or returns false if there is none.
     pub(crate) async fn evict(&self) -> bool {
         let Some((_, oldest)) = self.all().pop_first() else { return false };
-        oldest.evict.cancel();
+        oldest.watch.evict();
         _ = oldest.closed.await;
         true
     }

@@ -40,12 +40,12 @@ pub struct Args {
     /// are then faster, but a caller must wait for each reply that a later command depends on
     #[arg(long)]
     pub unordered_pipelines: bool,
-    /// Spread connections over this many threads [default: one for each 256 connections, up to 8]
+    /// Spread connections over this many threads [default: as many as are needed, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Threads that talk to the replicas. Raise it only if one is fully busy, and cores are free
-    #[arg(long, value_name = "N", default_value = "1")]
-    pub client_threads: NonZeroUsize,
+    /// Spread keys over this many threads that talk to the replicas [default: as many as are needed, up to 4]
+    #[arg(long, value_name = "N")]
+    pub client_threads: Option<NonZeroUsize>,
     /// Forward each read to the one of these gateways that serves its key's group. Give every
     /// gateway the same list, itself included, and the same credential. It helps with tens of groups
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = peer)]

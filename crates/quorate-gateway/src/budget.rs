@@ -209,6 +209,10 @@ impl Account {
         self.ledger.exchange(std::mem::replace(&mut self.own, backlog + other), self.own);
     }
 
+    pub(crate) fn prefetch(&self) {
+        crate::cache::prefetch(&*self.ledger);
+    }
+
     pub(crate) fn budget(&self) -> &Budget {
         &self.ledger.budget
     }

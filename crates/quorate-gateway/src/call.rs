@@ -257,16 +257,22 @@ async fn run_quickly(
     (deadline, latest): (Instant, Instant),
     mut fits: impl FnMut(usize) -> bool + Send + 'static,
 ) -> Result<Result<Reply, Halt>, Failure> {
-    let (judge, must_resolve, lacks_time, max_held, is_merged) = {
+    let (judge, must_resolve, lacks_time, max_held, pager) = {
         let it = transaction.lock().expect("never poisoned");
         if keys.is_empty() {
             return Ok(it.run(&mut [], &mut [], (&mut [], &Pages::default()), fits));
         }
-        (it.judge().clone(), it.must_resolve, it.lacks_time(), it.max_held(), it.is_merged)
+        (
+            it.judge().clone(),
+            it.must_resolve,
+            it.lacks_time(),
+            it.max_held(),
+            pager(&it, resources, deadline),
+        )
     };
     let (client, transaction) = (resources.client_until(deadline), transaction.clone());
     let begin = || EarlyReading::begin(client.clone(), keys[0].name.clone().into());
-    let (mut reading, pager) = (lacks_time.then(begin), Pager::new(&client).divisible(is_merged));
+    let mut reading = lacks_time.then(begin);
     let pages = pager.pages().clone();
     let run = move |cx: &mut Context,
                     contents: &mut [_],
@@ -282,6 +288,12 @@ async fn run_quickly(
     let ended =
         transact((resources, pager), (&judge, must_resolve), (keys.clone(), max_held), latest, run);
     ended.await?.unwrap_or(Ok(Ok(Reply::NullArray)))
+}
+
+pub(crate) fn pager(transaction: &Transaction, resources: &Resources, deadline: Instant) -> Pager {
+    let expected = transaction.expected_bytes.map(|bytes| bytes as usize);
+    Pager::new(&resources.client_until(deadline).expecting(expected))
+        .divisible(transaction.is_merged || transaction.spares_locks)
 }
 
 /// The result of a run, which a guest's origin is shown before the commit.

@@ -1,26 +1,44 @@
 //! The gateway's clients of the cluster.
 //!
-//! There is one unless `--client-threads` asks for more. Each has its own thread, sessions and
-//! batches, so more cost more CPU for each operation, and help only once one thread is the limit.
-//! See journal/gateway-batches.md.
+//! The first runs all transactions, and for as long as its thread keeps up everything else. More cost more CPU for each
+//! operation, since each has its own sessions and batches. So a *helper* takes over a share of the gets, and then of the
+//! other commands on one key, only while a thread is fully busy. See journal/threads-by-need.md.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use quorate_client::keys::Access;
 use quorate_client::{Client, Health, OpenError, Options, Reputation};
 use quorate_protocol::map::Map;
 use quorate_protocol::time::Micros;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
+use crate::balance::{Balance, Move};
 use crate::probe::checkups::Checkups;
+use crate::probe::probe;
 
 const WATCH_EVERY: Duration = Duration::from_millis(250);
+const HELPERS: usize = 3;
+/// The keys are split in so many shares for reads, and likewise for writes.
+const SHARES: usize = 12;
+/// A helper that has no share makes one read in so many looks, by which it follows the map.
+const LOOKS_PER_READ: u32 = 40;
 
 /// The clients of one credential.
 pub(crate) struct Clients {
+    /// Those that are always open.
     pub(crate) all: Vec<Client>,
+    helpers: [OnceLock<Client>; HELPERS],
+    /// Notified when a helper has been opened.
+    pub(crate) opened: Notify,
+    /// The place of each share's client, with those of reads first.
+    shares: [AtomicUsize; 2 * SHARES],
+    options: Options,
     pub(crate) access: Access,
     pub(crate) checkups: Checkups,
 }
@@ -35,23 +53,72 @@ impl Clients {
         let all = (0..count).map(|_| Client::new(map.clone(), access, options.clone()));
         Ok(Self {
             all: all.collect::<Result<_, _>>()?,
+            helpers: Default::default(),
+            opened: Notify::new(),
+            shares: Default::default(),
+            options: options.clone(),
             access: access.clone(),
             checkups: Checkups::new(access),
         })
     }
 
+    /// Those that have been opened, by their places.
+    pub(crate) fn each(&self) -> impl Iterator<Item = &Client> {
+        self.all.iter().chain(self.helpers.iter().map_while(OnceLock::get))
+    }
+
+    /// Those that have a share of the keys.
+    pub(crate) fn in_use(&self) -> impl Iterator<Item = &Client> {
+        let last = self.shares.iter().map(|it| it.load(Acquire)).max().unwrap_or(0);
+        self.each().take(self.all.len().max(last + 1))
+    }
+
+    pub(crate) fn at(&self, place: usize) -> &Client {
+        self.each().nth(place).expect("it was opened before it got a share")
+    }
+
+    /// The place of the client for an operation. A key's writes keep to one, which applies them together and in order.
+    pub(crate) fn place(&self, key: &[u8], is_write: bool) -> usize {
+        let share = FixedState::default().hash_one(key) as usize;
+        match self.all.len() {
+            1 => self.shares[share % SHARES + SHARES * usize::from(is_write)].load(Acquire),
+            count => share % count,
+        }
+    }
+
+    /// Gives one client's shares, or the first half of them, to another.
+    async fn shift(&self, Move { from, to, is_whole }: Move) -> anyhow::Result<()> {
+        let shares = Vec::from_iter(self.shares.iter().filter(|it| it.load(Acquire) == from));
+        if let (Some(helper), [_, ..]) = (to.checked_sub(1), &shares[..]) {
+            if self.helpers[helper].get().is_none() {
+                _ = self.helpers[helper].set(Client::new(
+                    self.newest_map(),
+                    &self.access,
+                    self.options.clone(),
+                )?);
+                self.opened.notify_one();
+            }
+            // No caller should wait for its sessions.
+            probe(self.at(to)).await.map_err(|reason| anyhow::anyhow!("{reason}"))?;
+        }
+        let count = if is_whole { shares.len() } else { shares.len().div_ceil(2) };
+        shares[..count].iter().for_each(|share| share.store(to, Release));
+        tracing::debug!(from, to, count, "moved shares of the keys to another client");
+        Ok(())
+    }
+
     pub(crate) fn newest_map(&self) -> Map {
-        self.all.iter().map(Client::map).max_by_key(|map| map.epoch()).expect("there is a client")
+        self.each().map(Client::map).max_by_key(|map| map.epoch()).expect("there is a client")
     }
 
     /// How long the servers are sure to keep a dead key's cutoffs.
     pub(crate) fn annotation_life(&self) -> Micros {
-        self.all.iter().map(Client::annotation_life).min().unwrap_or_default().as_micros() as Micros
+        self.each().map(Client::annotation_life).min().unwrap_or_default().as_micros() as Micros
     }
 
     /// How many connections to replicas the clients may need.
     pub(crate) fn links(&self) -> usize {
-        self.all.len() * self.newest_map().nodes.len()
+        self.each().count() * self.newest_map().nodes.len()
     }
 
     /// How each replica answers the first client, by its name.
@@ -65,7 +132,7 @@ impl Clients {
     /// that of the first client.
     pub(crate) fn reputations(&self) -> BTreeMap<String, Reputation> {
         let (map, mut all) = (self.newest_map(), BTreeMap::new());
-        for (id, more) in self.all.iter().flat_map(Client::reputations) {
+        for (id, more) in self.each().flat_map(Client::reputations) {
             let Some(node) = map.nodes.get(&id) else { continue };
             let add = |total: &mut Reputation| {
                 total.lies += more.lies;
@@ -81,9 +148,31 @@ impl Clients {
 /// The clients of the newest credential.
 pub(crate) type Current = watch::Receiver<Arc<Clients>>;
 
+/// Spreads the work of a gateway that has one client over helpers, while it needs them.
+pub(crate) async fn balance(mut current: Current) {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let most = (1 + HELPERS).min(cores / 2).max(1);
+    let mut balance = Balance::new(most);
+    for look in 0u32.. {
+        tokio::time::sleep(WATCH_EVERY).await;
+        if current.has_changed().unwrap_or(false) {
+            balance = Balance::new(most);
+        }
+        let clients = current.borrow_and_update().clone();
+        if let Some(change) =
+            balance.look(tokio::time::Instant::now(), clients.each().map(Client::cpu_time))
+            && let Err(error) = clients.shift(change).await
+        {
+            tracing::warn!(%error, "can't move work to another client");
+        }
+        let idle = clients.each().skip(1).filter(|_| look % LOOKS_PER_READ == 0);
+        idle.for_each(|helper| drop(helper.get("quorate:probe:0")));
+    }
+}
+
 /// Returns once the thread of any of them has died.
 pub(crate) async fn until_one_stops(current: &Current) {
-    while !current.borrow().all.iter().any(Client::has_stopped) {
+    while !current.borrow().each().any(Client::has_stopped) {
         tokio::time::sleep(WATCH_EVERY).await;
     }
 }

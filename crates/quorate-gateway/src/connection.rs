@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::Strangers;
 use crate::blocking::{self, Lookout};
 use crate::budget::{Account, Budget};
+use crate::cache::{prefetch, prefetch_bytes};
 use crate::deadlines::{Arrival, Deadlines};
 use crate::guesses::Source;
 use crate::heartbeat::{Left, Waits, Watch};
@@ -104,10 +105,13 @@ pub(crate) async fn serve<S: Store>(
     connection.session.arrivals = Arc::downgrade(&shared.arrivals);
     connection.session.listings = Arc::downgrade(&shared.listings);
     connection.session.metrics = Arc::downgrade(&shared.metrics);
+    // It is polled only to learn the task's waker. The gateway's own token tells the same, and is in the cache.
     let (mut stopping, mut is_stopping) = (pin!(sender.stopping.cancelled()), false);
+    _ = std::future::poll_fn(|cx| Poll::Ready(stopping.as_mut().poll(cx))).await;
     // The runtime's own fairness would cut a burst of results short, and its write in pieces.
     tokio::task::unconstrained(std::future::poll_fn(|cx| {
-        if !is_stopping && stopping.as_mut().poll(cx).is_ready() {
+        connection.prefetch();
+        if !is_stopping && shared.stopping.is_cancelled() {
             (is_stopping, connection.session.ended) = (true, true);
             connection.pipeline.lanes.deadlines.stop_renewing(Instant::now());
             connection.pipeline.lanes.stop_waiting(cx);
@@ -162,6 +166,16 @@ enum Intake {
 }
 
 impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
+    /// What it has on the heap. Its thread has asked for the rest.
+    fn prefetch(&self) {
+        prefetch(self.sender);
+        prefetch_bytes(&self.input.buffer, 0);
+        prefetch_bytes(self.parser.words(), 96);
+        self.account.prefetch();
+        self.pipeline.lanes.steps.prefetch();
+        self.output.prefetch();
+    }
+
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let now = Instant::now();
         let turn = self.waits.begin_turn(now);

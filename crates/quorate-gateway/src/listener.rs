@@ -5,12 +5,15 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use nix::libc::{TIOCOUTQ, c_int};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt;
-use tokio::io::{copy, sink};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy, sink};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
 use tokio::time::timeout;
 use tokio_util::either::Either;
@@ -139,16 +142,67 @@ fn has_undelivered_output(stream: &Stream) -> io::Result<bool> {
     Ok(bytes > 0)
 }
 
-/// Takes a stream from its runtime. The function that it returns gives it to the one that calls that.
-pub(crate) fn detach(stream: Stream) -> io::Result<impl FnOnce() -> io::Result<Stream>> {
-    let plain = match stream {
-        Either::Left(tcp) => Either::Left(tcp.into_std()?),
-        Either::Right(unix) => Either::Right(unix.into_std()?),
-    };
-    Ok(|| match plain {
-        Either::Left(tcp) => TcpStream::from_std(tcp).map(Either::Left),
-        Either::Right(unix) => UnixStream::from_std(unix).map(Either::Right),
-    })
+/// A connection's stream, which follows its task from thread to thread.
+pub(crate) struct Socket {
+    /// Absent if a move has failed.
+    stream: Option<Stream>,
+    /// The thread whose runtime watches it.
+    thread: ThreadId,
+}
+
+thread_local! {
+    static THREAD: ThreadId = std::thread::current().id();
+}
+
+impl Socket {
+    pub(crate) fn new(stream: Stream) -> Self {
+        Self { stream: Some(stream), thread: THREAD.with(|it| *it) }
+    }
+
+    /// The stream, which this thread's runtime watches from now on.
+    pub(crate) fn here(&mut self) -> io::Result<&mut Stream> {
+        let thread = THREAD.with(|it| *it);
+        if std::mem::replace(&mut self.thread, thread) != thread {
+            self.stream = match self.stream.take() {
+                Some(Either::Left(tcp)) => {
+                    Some(Either::Left(TcpStream::from_std(tcp.into_std()?)?))
+                }
+                Some(Either::Right(unix)) => {
+                    Some(Either::Right(UnixStream::from_std(unix.into_std()?)?))
+                }
+                None => None,
+            };
+        }
+        self.stream.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(self.here()?).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(self.here()?).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(self.here()?).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(self.here()?).poll_shutdown(cx)
+    }
 }
 
 impl Drop for Listener {

@@ -33,6 +33,10 @@ impl Output {
         self.unwritten == 0 && !self.needs_flush
     }
 
+    pub(crate) fn prefetch(&self) {
+        crate::cache::prefetch_bytes(&self.last_part, 320);
+    }
+
     pub(crate) fn push(&mut self, reply: Reply, protocol: Protocol) {
         let before = self.last_part.len();
         let items = reply.encode_head(protocol, &mut self.last_part);

@@ -131,7 +131,7 @@ impl Collector for Readings {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
         let clients = self.clients.borrow().clone();
         let map = clients.newest_map();
-        let counters: Vec<Counters> = clients.all.iter().map(Client::counters).collect();
+        let counters: Vec<Counters> = clients.each().map(Client::counters).collect();
         let sum = |count: &dyn Fn(&Counters) -> u64| {
             ConstCounter::new(counters.iter().map(count).sum::<u64>())
         };

@@ -180,7 +180,7 @@ mod tests {
             peers: Vec::new(),
             peer_listen: None,
             no_homes: false,
-            client_threads: 1.try_into().unwrap(),
+            client_threads: None,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,12 +28,12 @@ use tokio_util::task::TaskTracker;
 use crate::admission::{Strangers, max_connections};
 use crate::blocking::Lookout;
 use crate::budget::Budget;
-use crate::clients::{Clients, Current, until_one_stops};
+use crate::clients::{self, Clients, Current, until_one_stops};
 use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Homes, Lease, Origin, Settings};
 use crate::heartbeat::{Watch, pause_between};
 use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
-use crate::listener::{Listener, Stream, await_delivery, descriptor, detach, has_input, source};
+use crate::listener::{Listener, Socket, Stream, await_delivery, descriptor, has_input, source};
 use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
@@ -57,7 +58,7 @@ const OTHER_USER: &str = "-DENIED this gateway takes logins with no password, so
 /// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
 /// the choice of a subscriber to the caller.
 pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
-    let mut threads = Threads::new(args.threads)?;
+    let threads = Threads::new(args.threads)?;
     // A file may be replaced just after it has been read, so this comes first.
     let hangups = threads.first().0.block_on(async { signal(SignalKind::hangup()) })?;
     let security = Security::load(&args)?;
@@ -77,7 +78,7 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
         &args,
         (security, hangups),
         descriptors,
-        (&mut threads, links.handle()),
+        (&threads, links.handle()),
     ))
 }
 
@@ -86,7 +87,7 @@ async fn serve(
     args: &Args,
     (security, hangups): (Security, Signal),
     descriptors: usize,
-    (threads, links): (&mut Threads, &Handle),
+    (threads, links): (&Threads, &Handle),
 ) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -99,7 +100,8 @@ async fn serve(
         access = read_access(config) => access?,
         () = signalled() => return Ok(()),
     };
-    let first = Clients::open(&map, &access, &config.options(), args.client_threads.get())?;
+    let count = args.client_threads.map_or(1, usize::from);
+    let first = Clients::open(&map, &access, &config.options(), count)?;
     let (renewals, clients) = watch::channel(Arc::new(first));
     let stopping = CancellationToken::new();
     let mut registry = Registry::with_prefix("quorate_gateway");
@@ -144,6 +146,9 @@ async fn serve(
     }
     tokio::spawn(probe.clone().watch(clients.clone(), lease));
     tokio::spawn(sweep(clients.clone(), homes.clone()));
+    if args.client_threads.is_none() {
+        tokio::spawn(clients::balance(clients.clone()));
+    }
     let (connections, hosted) = (TaskTracker::new(), TaskTracker::new());
     let may_write = access.credential.grant.body.role == Role::Writer;
     if let Some(address) = args.peer_address(may_write) {
@@ -175,7 +180,8 @@ async fn serve(
     let accepting =
         accept((listener, &watch), threads, tls, own_user, descriptors, &shared, &connections);
     let outcome = tokio::select! {
-        () = watch.clone().run(Box::pin(accepting)) => Ok(()),
+        _ = watch.clone().run(Box::pin(accepting)) => Ok(()),
+        () = threads.balance() => Ok(()),
         () = files.reload_on_each(hangups) => Ok(()),
         () = signalled() => Ok(()),
         () = until_one_stops(&clients) => Err(anyhow!("a client's thread has died, so the gateway can't serve")),
@@ -214,7 +220,7 @@ async fn sweep(clients: Current, homes: Arc<Homes>) {
 
 async fn accept(
     (listener, watch): (Listener, &Watch),
-    threads: &mut Threads,
+    threads: &Threads,
     tls: Option<&Tls>,
     mut own_user: Option<OwnUser>,
     descriptors: usize,
@@ -251,25 +257,25 @@ async fn accept(
             continue;
         }
         let Ok(source) = source(&stream) else { continue };
-        let (stream, tls, shared) = (detach(stream), tls.map(Tls::acceptor), shared.clone());
-        threads.spawn(connections, |watch| {
-            let (accepted, own) =
-                (Accepted { source, watch: watch.clone(), delay: Duration::ZERO }, shared.clone());
+        let (stream, tls, shared) = (Socket::new(stream), tls.map(Tls::acceptor), shared.clone());
+        threads.spawn(id as u64, |watch| {
             let may_be_stranger = tls.is_some() || shared.users.need_login();
-            // Each future that wraps this one would hold it twice.
-            let talk = async move { converse(stream?()?, tls, (id, accepted, queued), &own).await };
-            let talk = shared.strangers.admit(id, watch.run(Box::pin(talk)));
-            if !may_be_stranger {
-                shared.strangers.forget(id);
-            }
+            let stranger = may_be_stranger.then(|| shared.strangers.admit(id, watch.clone()));
+            let accepted = Accepted { source, watch: watch.clone(), delay: Duration::ZERO };
+            let tracked = connections.token();
             async move {
                 shared.metrics.connections.inc();
                 shared.metrics.accepted_connections.inc();
-                if let Some(Err(error)) = talk.await {
+                let ended = {
+                    let talk = pin!(converse(stream, tls, (id, accepted, queued), &shared));
+                    watch.run(talk).await
+                };
+                if let Some(Err(error)) = ended {
                     tracing::debug!(connection = id, %error, "connection failed");
                 }
                 shared.strangers.forget(id);
                 shared.metrics.connections.dec();
+                drop((tracked, stranger));
             }
         });
     }
@@ -282,13 +288,13 @@ fn is_from(own: &mut OwnUser, stream: &Stream) -> bool {
 
 /// The connection has waited to be accepted since no earlier than `queued`.
 async fn converse(
-    mut stream: Stream,
+    mut stream: Socket,
     tls: Option<TlsAcceptor>,
     (id, mut accepted, queued): (i64, Accepted, Instant),
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
     let sender = shared.arrivals.sender(id as u64, &shared.stopping);
-    sender.watch(descriptor(&stream))?;
+    sender.watch(descriptor(stream.here()?))?;
     if let Some(tls) = tls {
         let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(&mut stream)));
         let Some(secured) = shared.stopping.run_until_cancelled(handshake).await else {
@@ -297,10 +303,10 @@ async fn converse(
         connection::serve(Box::new(secured??), accepted, sender, shared).await?;
     } else {
         // Under TLS, a peer sends commands only after the gateway has answered it.
-        if has_input(&stream).await? {
+        if has_input(stream.here()?).await? {
             accepted.delay = pause_between(queued, Instant::now());
         }
         connection::serve(&mut stream, accepted, sender, shared).await?;
     }
-    timeout(PATIENCE, await_delivery(&mut stream)).await?
+    timeout(PATIENCE, await_delivery(stream.here()?)).await?
 }

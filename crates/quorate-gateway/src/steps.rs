@@ -235,6 +235,10 @@ impl Steps {
         self.live
     }
 
+    pub(crate) fn prefetch(&self) {
+        crate::cache::prefetch_bytes(self.all.as_slices().0, size_of::<Step>());
+    }
+
     pub(crate) fn capacity(&self) -> usize {
         self.all.capacity()
     }

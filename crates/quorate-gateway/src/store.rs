@@ -1,27 +1,24 @@
 //! The operations that commands come down to, and how they fail.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use quorate_client::ErrorKind::{BadRecord, InvalidInput, NoRoom, WrongKind};
-use quorate_client::{
-    Cause, Client, Error, ErrorKind, Pager, Provenance, Reason, Rewrite, TransactionId,
-};
+use quorate_client::{Cause, Error, ErrorKind, Pager, Provenance, Reason, Rewrite, TransactionId};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::action::{Method, Value, convert};
+use crate::action::{Method, Value};
 use crate::batch::Batch;
 use crate::budget::Reservation;
 use crate::call::Call;
 use crate::clients::Current;
+use crate::hub::Port;
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::transaction::Transaction;
@@ -197,41 +194,41 @@ impl Store for Current {
 
     fn queue(&self) -> ClientQueues {
         let mut current = self.clone();
-        let queues = current.borrow_and_update().all.iter().map(Client::queue).collect();
-        ClientQueues { current, queues, retired: Vec::new(), calls: FuturesUnordered::new() }
+        let port = Port::new(&current.borrow_and_update());
+        ClientQueues { current, port, retired: Vec::new(), calls: FuturesUnordered::new() }
     }
 }
 
-/// A queue of each client.
+/// One connection's way to the gateway's clients.
 pub(crate) struct ClientQueues {
     current: Current,
-    queues: Vec<quorate_client::Queue>,
-    /// Those of an earlier credential that still have operations in flight.
-    retired: Vec<quorate_client::Queue>,
+    port: Port,
+    /// Those of an earlier credential or thread that still have operations in flight.
+    retired: Vec<Port>,
     calls: FuturesUnordered<BoxFuture<'static, (u64, Found)>>,
 }
 
 impl Queue for ClientQueues {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
-        // A key keeps to one client, which applies its waiting updates together and in order.
-        let place = match self.queues.len() {
-            1 => 0,
-            count => FixedState::default().hash_one(key) as usize % count,
-        };
-        let queue = &mut self.queues[place];
-        let own = || self.current.borrow().all[place].with_timeout(deadline - Instant::now());
-        let mut write = |kind, batch: Arc<Batch>| match batch.needs_time() {
-            true => queue.rewrite_timed(tag, deadline.into(), key, kind, move |found, times| {
-                batch.apply(found, Some(times))
-            }),
-            false => {
-                queue.rewrite(tag, deadline.into(), key, kind, move |it| batch.apply(it, None))
-            }
+        let is_write = operation.method() != Method::Get;
+        let (place, by) = (self.port.clients().place(key, is_write), deadline.into());
+        let own = || self.port.clients().at(place).with_timeout(deadline - Instant::now());
+        let write = |port: &mut Port, kind, batch: Arc<Batch>| {
+            port.push((place, true), tag, |queue, tag| match batch.needs_time() {
+                true => queue.rewrite_timed(tag, by, key, kind, move |found, times| {
+                    batch.apply(found, Some(times))
+                }),
+                false => queue.rewrite(tag, by, key, kind, move |it| batch.apply(it, None)),
+            })
         };
         let call = match operation {
-            Operation::Get => return queue.get(tag, deadline.into(), key),
-            Operation::Settle(batch) => return write(Rewrite::Settle, batch),
-            Operation::Overwrite(batch) => return write(Rewrite::Overwrite(batch.size()), batch),
+            Operation::Get => {
+                return self.port.push((place, false), tag, |it, tag| it.get(tag, by, key));
+            }
+            Operation::Settle(batch) => return write(&mut self.port, Rewrite::Settle, batch),
+            Operation::Overwrite(batch) => {
+                return write(&mut self.port, Rewrite::Overwrite(batch.size()), batch);
+            }
             Operation::Read(batch) => {
                 let read =
                     Pager::new(&own()).read(key, move |it| batch.apply_to(it, &mut Vec::new()));
@@ -248,7 +245,7 @@ impl Queue for ClientQueues {
                 };
                 update.map_ok(|found| Done::Value(found, None)).err_into().boxed()
             }
-            Operation::Update(batch) => return write(Rewrite::Update, batch),
+            Operation::Update(batch) => return write(&mut self.port, Rewrite::Update, batch),
             Operation::Clock => {
                 let client = self.current.borrow().all[0].with_timeout(deadline - Instant::now());
                 Reading::take(client, key.clone()).map_ok(Done::Reading).err_into().boxed()
@@ -259,22 +256,17 @@ impl Queue for ClientQueues {
     }
 
     fn poll(&mut self, waker: &Waker, ended: &mut Ended) {
-        if self.current.has_changed().unwrap_or(false) {
-            self.retired.append(&mut self.queues);
-            self.queues.extend(self.current.borrow_and_update().all.iter().map(Client::queue));
+        if self.current.has_changed().unwrap_or(false) || !self.port.is_here() {
+            let port = Port::new(&self.current.borrow_and_update());
+            self.retired.push(std::mem::replace(&mut self.port, port));
         }
-        for queue in self.queues.iter_mut().chain(&mut self.retired) {
-            queue.poll_with_provenance(waker, |tag, found, provenance| {
-                let done = found.map(|value| Done::Value(value.map(convert), provenance));
-                ended.push((tag, done.map_err(Failure::from)));
-            });
-        }
+        self.retired.iter_mut().chain([&mut self.port]).for_each(|port| port.poll(waker, ended));
         while !self.calls.is_empty()
             && let Poll::Ready(Some(call)) =
                 self.calls.poll_next_unpin(&mut Context::from_waker(waker))
         {
             ended.push(call);
         }
-        self.retired.retain(|queue| !queue.is_empty());
+        self.retired.retain(|port| !port.is_empty());
     }
 }

@@ -68,6 +68,10 @@ pub(crate) struct Transaction {
     pub(crate) is_merged: bool,
     /// Whether it is merged only to keep its connection's order.
     pub(crate) is_wave: bool,
+    /// Whether it fails where a snapshot would lock the keys that keep changing. A merged one always does.
+    pub(crate) spares_locks: bool,
+    /// How large its connection's recent values were. That spares the rounds which would learn it.
+    pub(crate) expected_bytes: Option<u32>,
     /// Whether it has absorbed an `EXEC`.
     has_exec: bool,
     /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any

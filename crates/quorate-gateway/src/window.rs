@@ -184,7 +184,7 @@ impl Window {
     }
 
     /// How large it expects a value to be.
-    fn size(&self) -> usize {
+    pub(crate) fn size(&self) -> usize {
         self.recent.max(self.assumed)
     }
 
@@ -227,7 +227,7 @@ impl Window {
         (self.running, self.values) = (self.running - 1, self.values - size.values);
         self.load -= load;
         self.adapt(1 + size.commands, load, duration);
-        self.fade(size.values + usize::from(method != Method::Clock));
+        self.fade(size.values.max(size.keys) + usize::from(method != Method::Clock));
     }
 
     /// While the limit on load holds work back, it doubles with each round of quick operations, and creeps up with

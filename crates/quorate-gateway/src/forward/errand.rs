@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use quorate_client::keys::Role;
 use quorate_client::{Id, TransactionId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -70,6 +71,12 @@ struct Trip {
     sent: Sent,
 }
 
+impl Homes {
+    fn may_lock(&self) -> bool {
+        self.settings.clients.borrow().access.credential.grant.body.role == Role::Writer
+    }
+}
+
 impl Errand {
     /// Sends it at once if it has a home. The future gives it back if it must run here after all.
     pub(super) fn send(
@@ -83,7 +90,9 @@ impl Errand {
         ) {
             (Some(trip), _) => Ok(self.follow(homes.clone(), trip, latest).boxed()),
             (None, Operation::Call(Call::Transact(it), _)) if it.may_update() => Err(self),
-            (None, Operation::Call(Call::Transact(it), _)) if it.is_merged && !it.locks() => {
+            (None, Operation::Call(Call::Transact(it), _))
+                if !it.locks() && (it.is_merged || !it.may_write() && homes.may_lock()) =>
+            {
                 Ok(self.read(homes.clone()).boxed())
             }
             (None, Operation::Call(Call::Transact(it), _)) if it.may_write() || it.locks() => {
@@ -93,12 +102,13 @@ impl Errand {
         }
     }
 
-    /// Runs merged commands that are likely only to read here, with no lock. If their keys keep changing, it locks them as a write would, and so at
+    /// Runs commands that are likely only to read here, with no lock. If their keys keep changing, it locks them as a write would, and so at
     /// their home. Locks that every gateway took for itself would hold up the home, and fail its writes.
     async fn read(mut self, homes: Arc<Homes>) -> Result<Found, Self> {
         let Operation::Call(Call::Transact(transaction), room) = &mut self.operation else {
             return Err(self);
         };
+        transaction.spares_locks = true;
         let (call, clients) = (Call::Transact(transaction.clone()), homes.settings.clients.clone());
         let has_time = || Instant::now() + homes.settings.timeout / 8 < self.deadline;
         match call.run(clients, self.deadline, room.another()).await {

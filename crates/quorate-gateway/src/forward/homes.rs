@@ -264,12 +264,14 @@ impl Homes {
     async fn note_rivals(&self) {
         let mut clients = self.settings.clients.clone();
         loop {
-            let rivals = select_all(clients.borrow_and_update().all.iter().map(Client::rivals));
+            let own = clients.borrow_and_update().clone();
+            let rivals = select_all(own.each().map(Client::rivals));
             let mark = async |id| self.with_hot(|hot| hot.mark(id, Instant::now()));
             let rivals = rivals.chain(futures_util::stream::pending()).for_each(mark);
             tokio::select! {
                 changed = clients.changed() => if changed.is_err() { return },
                 () = rivals => {}
+                () = own.opened.notified() => {}
             }
         }
     }

@@ -57,7 +57,7 @@ pub(crate) async fn run(
     fits: Fits,
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
-    let pager = Pager::new(&resources.client_until(deadline)).divisible(transaction.is_merged);
+    let pager = crate::call::pager(&transaction, resources, deadline);
     let runner = |keys: &Arc<[Declared]>, clock, aim| {
         let (pages, resources) = (pager.pages().clone(), resources.clone());
         let scope = Scope {

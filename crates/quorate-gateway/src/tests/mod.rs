@@ -533,9 +533,9 @@ impl Gateway {
         let (shared, watch) = (self.0.clone(), self.1.watch());
         let accepted =
             Accepted { watch: watch.clone(), delay: Duration::ZERO, source: Source::LOCAL };
-        watch.run(Box::pin(
-            async move { connection::serve(socket, accepted, sender, &shared).await },
-        ))
+        let task =
+            Box::pin(async move { connection::serve(socket, accepted, sender, &shared).await });
+        watch.run(task).map(|ended| ended.expect("it is not evicted"))
     }
 }
 

@@ -22,6 +22,7 @@ pub(crate) struct Packed {
     is_bare: bool,
     is_merged: bool,
     has_looked: bool,
+    expected_bytes: Option<u32>,
 }
 
 impl<W> Key<W> {
@@ -61,6 +62,7 @@ impl Transaction {
             is_bare: self.is_bare,
             is_merged: self.is_merged,
             has_looked: self.has_looked,
+            expected_bytes: self.expected_bytes,
         })
     }
 }
@@ -68,8 +70,17 @@ impl Transaction {
 impl Packed {
     /// It is `None` if a script does not compile.
     pub(crate) fn unpack(self, scripts: &Scripts, judge: Judge) -> Option<Transaction> {
-        let Self { keys, commands, carried, reading, received, is_bare, is_merged, has_looked } =
-            self;
+        let Self {
+            keys,
+            commands,
+            carried,
+            reading,
+            received,
+            is_bare,
+            is_merged,
+            has_looked,
+            expected_bytes,
+        } = self;
         let key =
             |key: &Key<Version>| key.with(key.watched.map(|version| Arc::new(version.into())));
         let command = |it: Command<_>| it.convert(|eval| scripts.unpack(eval).map(Arc::new));
@@ -83,6 +94,7 @@ impl Packed {
             is_bare,
             is_merged,
             has_looked,
+            expected_bytes,
             ..Transaction::default()
         })
     }

@@ -73,3 +73,22 @@ fn a_count_of_many_keys_misses_no_value_that_moves_between_them() {
     let writes = |_| ["SET a 1", "DEL b", "SET b 1", "DEL a"].map(String::from).into();
     beside(writes, |reader| assert_ne!(reader.ask(&format!("EXISTS a {}b", keys(6000, ""))), ":0"));
 }
+
+/// A wave once wrote each key that it only read twice. Thousands of callers on a few connections then overran the timeout.
+#[test]
+fn a_wave_writes_none_of_the_keys_that_it_only_reads() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    let mut peer = Peer::connect(gateway.address);
+    let command = |key| if key % 8 == 0 { format!("SET {key} 1") } else { format!("GET {key}") };
+    let pipeline = Vec::from_iter((0..400).map(command)).join("\r\n");
+    let mut writes = || {
+        let before = gateway.metric("signed_items_total");
+        peer.send(&pipeline);
+        (0..400).for_each(|key| assert_eq!(peer.reply(), if key % 8 == 0 { "+OK" } else { "$-1" }));
+        gateway.metric("signed_items_total") - before
+    };
+    // The first waves are small, since the connection does not know its values' sizes.
+    let fewest = [(); 4].map(|()| writes()).into_iter().min().unwrap();
+    assert!(fewest < 350, "{fewest} writes");
+}
