@@ -10,11 +10,11 @@ use smallvec::SmallVec;
 use crate::action::{Action, Cell, KeyAction, convert};
 use crate::budget::{Account, Reservation};
 use crate::effort::Effort;
-use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
+use crate::judge::Judge;
+use crate::order::{Cutoffs, Reach, Received, SUPERSEDED};
+use crate::outcome::{Failure, Outcome};
 use crate::reading::Reading;
 use crate::shortage::{Extent, Shortage};
-use crate::steps::Outcome;
-use crate::store::Failure;
 
 /// A batch ends with the action that makes it write or read more of a list than this.
 const LIST_BYTES: usize = 1 << 20;

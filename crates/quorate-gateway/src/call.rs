@@ -2,42 +2,31 @@
 
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{join_all, try_join_all};
-use futures_util::{FutureExt, TryFutureExt};
-use quorate_client::{Content, Declared, History, Pager, Reason, TransactionId};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use quorate_client::{Content, Declared, Pager, TransactionId};
 use quorate_commands::Pages;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::Instant;
 
-use crate::budget::{Charge, NO_MEMORY, Purpose, Reservation};
+use crate::budget::Reservation;
 use crate::clients::Current;
-use crate::guest::Guest;
-use crate::lanes::{NO_ROOM, OVERDUE};
+use crate::found::{Done, Found};
 use crate::limits::ALLOWANCE;
 use crate::listing::Listing;
-use crate::order::{Judge, SUPERSEDED};
+use crate::order::SUPERSEDED;
+use crate::outcome::{Failure, NO_ROOM, OVERDUE};
 use crate::reading::EarlyReading;
 use crate::resources::Resources;
 use crate::resp::Reply;
-use crate::scripts;
 use crate::snapshot::Snapshot;
-use crate::steps::Outcome;
-use crate::store::{Done, Failure, Found};
+use crate::transact::{Fits, by, charge, latest, pager, settle, settle_all, transact};
 use crate::transaction::{Halt, Transaction, Watched};
-
-pub(crate) const SETTLES_AT_ONCE: usize = 256;
-/// Roughly the memory that a client takes for each key that it is reading or writing.
-const KEY_BYTES: usize = 5 << 10;
-/// How long it waits before it tries again to resolve a transaction.
-const RESOLVE_AGAIN: Duration = Duration::from_millis(100);
+use crate::{runs, scripts};
 
 /// Null would say that a key has been written, and a client that watches nothing would miss it.
 const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
-
-/// Reserves room for a reply of this size, in place of any before it, or returns false.
-pub(crate) type Fits = Box<dyn FnMut(usize) -> bool + Send>;
 
 pub(crate) enum Call {
     Transact(Box<Transaction>),
@@ -139,61 +128,6 @@ impl Call {
     }
 }
 
-/// Sets memory aside for a call whose keys have `names` of these lengths, and which is known to hold so many
-/// bytes of `values`. It waits for that for up to half of its time.
-fn charge(
-    resources: &Resources,
-    names: impl IntoIterator<Item = usize>,
-    values: usize,
-    latest: Instant,
-) -> impl Future<Output = Result<Charge, Failure>> {
-    let bytes = values + names.into_iter().map(|name| KEY_BYTES + 4 * name).sum::<usize>();
-    timeout((latest - Instant::now()) / 2, resources.budget.charge(Purpose::Call, bytes)).map(
-        |charge| {
-            charge
-                .ok()
-                .flatten()
-                .ok_or_else(|| Failure { is_overload: true, ..Failure::not_applied(NO_MEMORY) })
-        },
-    )
-}
-
-/// When a call that begins now is given up, if the client's thread is late with its `deadline`.
-pub(crate) fn latest(deadline: Instant) -> Instant {
-    deadline + (deadline - Instant::now()) / 8
-}
-
-/// Ends the earlier writes of these keys, before a transaction uses them.
-pub(crate) async fn settle(
-    transaction: &Transaction,
-    keys: &[Bytes],
-    resources: &Resources,
-    deadline: Instant,
-) -> Result<(), Failure> {
-    if keys.is_empty() {
-        return Ok(());
-    }
-    let settled = settle_all(keys, resources, deadline, |key| transaction.note_settled(key));
-    Box::pin(while_wanted(transaction.judge(), latest(deadline), settled)).await?
-}
-
-async fn settle_all(
-    keys: &[Bytes],
-    resources: &Resources,
-    deadline: Instant,
-    note: impl Fn(&Bytes),
-) -> Result<(), Failure> {
-    for keys in keys.chunks(SETTLES_AT_ONCE) {
-        let names = Vec::from_iter(keys.iter().map(Bytes::len));
-        let _charge = charge(resources, names, 0, deadline).await?;
-        let (client, note) = (resources.client_until(deadline), &note);
-        let settle = |key| client.settle_content(key).map_ok(move |_| note(key));
-        let settled = try_join_all(keys.iter().map(settle)).await;
-        settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
-    }
-    Ok(())
-}
-
 pub(crate) async fn run_transaction(
     transaction: Transaction,
     resources: &Resources,
@@ -210,7 +144,7 @@ pub(crate) async fn run_transaction(
     {
         return Ok(Done::Reply(reply));
     } else if transaction.scripts().next().is_some() {
-        return scripts::run((transaction, keys), resources, deadlines, fits).await;
+        return runs::run((transaction, keys), resources, deadlines, fits).await;
     }
     let fits = Arc::new(Mutex::new(fits));
     let fits = move |bytes| fits.lock().expect("never poisoned")(bytes);
@@ -225,7 +159,7 @@ pub(crate) async fn run_transaction(
                 // Its parts start again by themselves.
                 return Err(Failure::not_applied(OVERDUE));
             }
-            Box::pin(scripts::run((transaction, keys), resources, deadlines, Box::new(fits))).await
+            Box::pin(runs::run((transaction, keys), resources, deadlines, Box::new(fits))).await
         }
     }
 }
@@ -288,126 +222,4 @@ async fn run_quickly(
     let ended =
         transact((resources, pager), (&judge, must_resolve), (keys.clone(), max_held), latest, run);
     ended.await?.unwrap_or(Ok(Ok(Reply::NullArray)))
-}
-
-pub(crate) fn pager(transaction: &Transaction, resources: &Resources, deadline: Instant) -> Pager {
-    let expected = transaction.expected_bytes.map(|bytes| bytes as usize);
-    Pager::new(&resources.client_until(deadline).expecting(expected))
-        .divisible(transaction.is_merged || transaction.spares_locks)
-}
-
-/// The result of a run, which a guest's origin is shown before the commit.
-pub(crate) trait Proposed {
-    fn replies(&self) -> Vec<Outcome>;
-
-    /// Whether the run has only found what the next needs, so that its attempt need not lock or validate for it.
-    fn withdraws(&self) -> bool {
-        false
-    }
-}
-
-impl Proposed for bool {
-    fn replies(&self) -> Vec<Outcome> {
-        Vec::new()
-    }
-}
-
-impl Proposed for Result<Result<Reply, Halt>, Failure> {
-    fn replies(&self) -> Vec<Outcome> {
-        self.iter().flatten().cloned().map(Ok).collect()
-    }
-}
-
-/// Runs a transaction, and gives it up at `latest`, or at its timeout if its peer has left by then.
-/// Returns the result of the run of `function` that counts, or `None` if a watched key has changed.
-pub(crate) async fn transact<T: Proposed + Send + 'static>(
-    (resources, pager): (&Resources, Pager),
-    (judge, must_resolve): (&Judge, bool),
-    (keys, max_held): (Arc<[Declared]>, usize),
-    latest: Instant,
-    mut function: impl FnMut(
-        &mut Context,
-        &mut [Option<Content>],
-        &mut [Vec<u8>],
-        &mut [bool],
-        &mut [History],
-    ) -> Poll<T>
-    + Send
-    + 'static,
-) -> Result<Option<T>, Failure> {
-    let charge = charge(resources, keys.iter().map(|key| key.name.len()), 0, latest).await?;
-    let reply = Arc::<Mutex<Option<T>>>::default();
-    let (own, guest, room) = (reply.clone(), judge.guest(), resources.room.clone());
-    let run = move |context: &mut Context,
-                    contents: &mut [Option<Content>],
-                    annotations: &mut [_],
-                    written: &mut [_],
-                    histories: &mut [_]| {
-        // The client keeps this function for as long as the transaction, even if that is given up.
-        let _charge = &charge;
-        room.saw(contents.iter().flatten().map(|it| it.bytes.len()));
-        guest.iter().for_each(|guest| guest.begin_run());
-        function(context, contents, annotations, written, histories).map(|result| {
-            guest.iter().for_each(|guest| guest.end_run(result.replies()));
-            own.lock().expect("never poisoned").insert(result).withdraws()
-        })
-    };
-    let consent = judge.guest().map(Guest::consent);
-    let mut running = pager.transact_or_withdraw((max_held, consent), keys, (run, |it| *it));
-    let ended = tokio::select! {
-        biased;
-        ended = &mut running => ended,
-        _ = timeout_at(latest, judge.is_unwanted()) => match running.give_up() {
-            Ok(error) => Err(error),
-            Err(running) => running.await,
-        },
-    };
-    match ended {
-        Ok(None) => return Ok(None),
-        Ok(Some(committed)) if !committed.has_written => {}
-        Ok(Some(_)) => judge.guest().iter().for_each(|guest| guest.note_commit()),
-        Err(error) => {
-            let caller = judge.caller().filter(|_| must_resolve || judge.is_recalled());
-            let (id, caller) = error.transaction().zip(caller).ok_or_else(|| error.clone())?;
-            let outcome = resolve(&resources.clients, id);
-            let outcome = match judge.is_recalled() {
-                true => caller.wait_for(outcome, (!must_resolve).then_some(latest)).await,
-                false => caller.sender.leaving.run_until_cancelled(outcome).await.flatten(),
-            };
-            if !outcome.ok_or(error)? {
-                return Err(Failure::not_applied(OVERDUE));
-            }
-        }
-    }
-    Ok(reply.lock().expect("never poisoned").take())
-}
-
-/// Whether a transaction has committed, however long that takes to learn, unless nothing can tell.
-pub(crate) async fn resolve(clients: &Current, id: TransactionId) -> Option<bool> {
-    loop {
-        let resolving = clients.borrow().all[0].resolve(id);
-        match resolving.await {
-            Ok(has_committed) => return Some(has_committed),
-            Err(error) if *error.reason() == Reason::Unresolvable => return None,
-            Err(_) => sleep(RESOLVE_AGAIN).await,
-        }
-    }
-}
-
-/// Waits for a step that writes nothing of its caller's.
-pub(crate) async fn by<T>(latest: Instant, step: impl Future<Output = T>) -> Result<T, Failure> {
-    timeout_at(latest, step).await.map_err(|_| Failure::not_applied(OVERDUE))
-}
-
-/// The same, unless its caller leaves first.
-pub(crate) async fn while_wanted<T>(
-    judge: &Judge,
-    latest: Instant,
-    step: impl Future<Output = T>,
-) -> Result<T, Failure> {
-    tokio::select! {
-        biased;
-        ended = by(latest, step) => ended,
-        () = judge.is_unwanted() => Err(Failure::not_applied(OVERDUE)),
-    }
 }

@@ -12,17 +12,19 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use futures_util::future::select_ok;
 use quorate_client::keys::Access;
-use quorate_client::{Client, Health, OpenError, Options, Reputation};
+use quorate_client::{Client, Health, OpenError, Options, Reason, Reputation};
 use quorate_protocol::map::Map;
 use quorate_protocol::time::Micros;
 use tokio::sync::{Notify, watch};
 
 use crate::balance::{Balance, Move};
-use crate::probe::checkups::Checkups;
-use crate::probe::probe;
+use crate::checkups::Checkups;
 
 const WATCH_EVERY: Duration = Duration::from_millis(250);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_KEYS: usize = 8;
 const HELPERS: usize = 3;
 /// The keys are split in so many shares for reads, and likewise for writes.
 const SHARES: usize = 12;
@@ -147,6 +149,14 @@ impl Clients {
 
 /// The clients of the newest credential.
 pub(crate) type Current = watch::Receiver<Arc<Clients>>;
+
+/// Reads a few keys. One answer makes the gateway ready: if a single stalled group made it unready,
+/// a load balancer would drop every gateway, and the healthy groups with them.
+pub(crate) async fn probe(client: &Client) -> Result<(), Reason> {
+    let client = client.with_timeout(PROBE_TIMEOUT);
+    let reads = (0..PROBE_KEYS).map(|key| client.get(format!("quorate:probe:{key}")));
+    select_ok(reads).await.map(drop).map_err(|error| error.reason().clone())
+}
 
 /// Spreads the work of a gateway that has one client over helpers, while it needs them.
 pub(crate) async fn balance(mut current: Current) {

@@ -10,7 +10,6 @@ use crate::action::{Action, KeyAction};
 use crate::call::Call;
 use crate::resp::{Reply, quote};
 use crate::scripts::Form;
-use crate::session::{self, Session};
 
 pub(crate) struct Command {
     pub(crate) name: &'static str,
@@ -31,9 +30,9 @@ pub(crate) enum Handler {
     /// Goes through the whole namespace.
     List,
     /// May begin a call.
-    Session(fn(&mut Session, &[Bytes]) -> Result<Call, Reply>),
+    Session,
     /// Concerns the connection alone.
-    Local(fn(&mut Session, &[Bytes]) -> Reply),
+    Local,
 }
 
 /// What a command asks of the cluster.
@@ -45,6 +44,14 @@ pub(crate) enum Work<'a> {
         gather: Gather,
     },
     Call(Call),
+}
+
+/// What a request comes to.
+pub(crate) struct Plan<'a> {
+    /// Its place in [`COMMANDS`].
+    pub(crate) command: Option<usize>,
+    /// Work for the cluster, or else the reply.
+    pub(crate) work: Result<Work<'a>, Reply>,
 }
 
 /// A blind delete. It can't say whether the key was present, so it can't serve as DEL or UNLINK.
@@ -64,7 +71,7 @@ pub(crate) static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         command("evalsha", -3, script(true, false)),
         command("eval_ro", -3, script(false, true)),
         command("evalsha_ro", -3, script(true, true)),
-        command("script", -2, Local(Session::script)),
+        command("script", -2, Local),
         command("time", 1, Handler::Scripted),
         command("wait", 3, Handler::Scripted),
         command("waitaof", 4, Handler::Scripted),
@@ -73,26 +80,26 @@ pub(crate) static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         command("dbsize", 1, Handler::List),
         command("flushdb", -1, Handler::List),
         command("flushall", -1, Handler::List),
-        command("watch", -2, Handler::Session(Session::watch)),
-        command("unwatch", 1, Local(Session::unwatch)),
-        command("quorate.resolve", 2, Handler::Session(session::resolve)),
+        command("watch", -2, Handler::Session),
+        command("unwatch", 1, Local),
+        command("quorate.resolve", 2, Handler::Session),
         command("settle", 2, Remedy(Action::Settle)),
         command("erase", 2, Remedy(ERASE)),
-        command("ping", -1, Local(|_, arguments| session::ping(arguments))),
-        command("echo", 2, Local(|_, arguments| Reply::Bulk(arguments[0].clone()))),
-        command("hello", -1, Local(Session::hello)),
-        command("auth", -2, Local(Session::auth)),
-        command("acl", -2, Local(Session::acl)),
-        command("client", -2, Local(Session::client)),
-        command("select", 2, Local(Session::select)),
-        command("quit", -1, Local(Session::quit)),
-        command("reset", 1, Local(Session::reset)),
-        command("multi", 1, Local(Session::multi)),
-        command("exec", 1, Handler::Session(Session::exec)),
-        command("discard", 1, Local(Session::discard)),
-        command("command", -1, Local(|_, arguments| crate::describe::command(arguments))),
-        command("config", -2, Local(|_, arguments| crate::describe::config(arguments))),
-        command("info", -1, Local(|session, arguments| crate::info::info(session, arguments))),
+        command("ping", -1, Local),
+        command("echo", 2, Local),
+        command("hello", -1, Local),
+        command("auth", -2, Local),
+        command("acl", -2, Local),
+        command("client", -2, Local),
+        command("select", 2, Local),
+        command("quit", -1, Local),
+        command("reset", 1, Local),
+        command("multi", 1, Local),
+        command("exec", 1, Handler::Session),
+        command("discard", 1, Local),
+        command("command", -1, Local),
+        command("config", -2, Local),
+        command("info", -1, Local),
     ];
     SPECS.iter().map(|spec| command(spec.name, spec.arity, Data(spec))).chain(own).collect()
 });

@@ -12,9 +12,10 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::Strangers;
-use crate::blocking::{self, Lookout};
+use crate::blocking::Lookout;
 use crate::budget::{Account, Budget};
 use crate::cache::{prefetch, prefetch_bytes};
+use crate::command::Plan;
 use crate::deadlines::{Arrival, Deadlines};
 use crate::guesses::Source;
 use crate::heartbeat::{Left, Waits, Watch};
@@ -31,7 +32,7 @@ use crate::output::Output;
 use crate::pipeline::{Pipeline, Request};
 use crate::resp::{Excess, MAX_REQUEST, Parsed, Parser, Reply};
 use crate::scripts::Scripts;
-use crate::session::{Plan, Session};
+use crate::session::Session;
 use crate::stall::Stall;
 use crate::store::Store;
 use crate::users::Users;
@@ -258,7 +259,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
         }
         let (lookout, store) = (&self.shared.lookout, &self.shared.store);
-        if blocking::advance(cx, (&mut self.session, &mut self.pipeline), (lookout, store)) {
+        if crate::tries::advance(cx, (&mut self.session, &mut self.pipeline), (lookout, store)) {
             cx.waker().wake_by_ref();
         }
         let encoded = self.output.len();

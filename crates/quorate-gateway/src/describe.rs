@@ -7,12 +7,8 @@ pub(crate) use quorate_scripts::REDIS_VERSION;
 
 use crate::command::{self, COMMANDS, Command, Handler, is};
 use crate::limits::MAX_CONNECTIONS;
-use crate::resp::{Reply, quote};
+use crate::resp::{Reply, unknown_subcommand};
 use crate::scripts::split_keys;
-
-pub(crate) fn unknown_subcommand(name: &[u8]) -> Reply {
-    Reply::error(format_args!("unknown subcommand {}", quote(name)))
-}
 
 pub(crate) fn command(arguments: &[Bytes]) -> Reply {
     let all = || Reply::Array(COMMANDS.iter().map(entry).collect());
@@ -65,7 +61,7 @@ fn keys(words: &[Bytes]) -> Reply {
         return Reply::error("Invalid command specified");
     };
     let keys = match command.handler {
-        Handler::Local(_) | Handler::Session(_) | Handler::List | Handler::Scripted
+        Handler::Local | Handler::Session | Handler::List | Handler::Scripted
             if command.name != "watch" =>
         {
             return Reply::error("The command has no key arguments");
@@ -100,8 +96,8 @@ fn entry(command: &Command) -> Reply {
         Handler::Script(form) => ([0, 0, 0], form.is_read_only.then_some(true)),
         Handler::List => ([0, 0, 0], Some(!command.name.starts_with("flush"))),
         Handler::Remedy(_) => ([1, 1, 1], Some(false)),
-        Handler::Session(_) if command.name == "watch" => ([1, -1, 1], None),
-        Handler::Session(_) | Handler::Local(_) | Handler::Scripted => ([0, 0, 0], None),
+        Handler::Session if command.name == "watch" => ([1, -1, 1], None),
+        Handler::Session | Handler::Local | Handler::Scripted => ([0, 0, 0], None),
     };
     // Clients and proxies go by these flags to route a command, or to send it again.
     let flag = is_read.map(|is_read| if is_read { "readonly" } else { "write" });

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::order::{Cutoffs, Received, Write};
-use crate::steps::Outcome;
+use crate::outcome::Outcome;
 
 /// What one run has come to.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -13,8 +13,8 @@ use slab::Slab;
 
 use crate::action::convert;
 use crate::clients::Clients;
+use crate::found::{Done, Ended, TAG_BITS};
 use crate::naps;
-use crate::store::{Done, Ended, TAG_BITS};
 
 thread_local! {
     /// The one for the newest clients that this thread has used.

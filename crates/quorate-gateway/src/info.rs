@@ -1,12 +1,14 @@
 //! `INFO`. Its figures are this gateway's own. It has no `Keyspace`, since counting keys reads them all.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::command::is;
 use crate::describe::REDIS_VERSION;
 use crate::limits::MAX_CONNECTIONS;
+use crate::metrics::Metrics;
 use crate::resp::Reply;
-use crate::session::Session;
 
 /// The memory that this process has in use.
 fn resident_bytes() -> Option<usize> {
@@ -15,8 +17,8 @@ fn resident_bytes() -> Option<usize> {
     Some(pages.ok()? * rustix::param::page_size())
 }
 
-pub(crate) fn info(session: &Session, arguments: &[Bytes]) -> Reply {
-    let Some(metrics) = session.metrics.upgrade() else { return Reply::Verbatim(String::new()) };
+pub(crate) fn info(metrics: Option<Arc<Metrics>>, arguments: &[Bytes]) -> Reply {
+    let Some(metrics) = metrics else { return Reply::Verbatim(String::new()) };
     let server = format!(
         "redis_version:{REDIS_VERSION}\r\nserver_name:quorate\r\nquorate_version:{}\r\n\
          redis_mode:standalone\r\nprocess_id:{}\r\nuptime_in_seconds:{}",

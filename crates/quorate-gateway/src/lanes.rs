@@ -34,12 +34,15 @@ use crate::call::Call;
 use crate::command::Work;
 use crate::deadlines::{Deadlines, Terms};
 use crate::effort::Effort;
+use crate::found::{Done, Ended, Found, TAG_BITS};
+use crate::judge::{Caller, Judge};
 use crate::limits::LONGEST_STALL;
-use crate::order::{Blocker, Caller, Judge, Received, Sender, Ticket};
+use crate::order::{Blocker, Received, Sender, Ticket};
+use crate::outcome::{Failure, NO_ROOM, OVERDUE, Outcome};
 use crate::resp::Reply;
 use crate::snapshot::Snapshot;
-use crate::steps::{Join, OnKey, Outcome, Part, Run, Serves, Slot, Step, StepId, Steps, Task};
-use crate::store::{Done, Ended, Failure, Found, Operation, Queue, Store, TAG_BITS};
+use crate::steps::{Join, OnKey, Part, Run, Serves, Slot, Step, StepId, Steps, Task};
+use crate::store::{Operation, Queue, Store};
 use crate::transaction::Transaction;
 use crate::unsettled::Unsettled;
 use crate::window::{Size, Window};
@@ -48,8 +51,6 @@ const FENCED: &str = "an earlier write to this key in the pipeline may yet take 
 const HALTED: &str = "an earlier write in the pipeline has failed, and this must follow it";
 const IN_DOUBT: &str = "an earlier write of this connection may yet take effect";
 const EXPIRED: &str = "the timeout passed before the gateway could start the command";
-pub(crate) const OVERDUE: &str = "the timeout passed before the replicas answered";
-pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
 /// An operation's tag has the low bits of its step's id, and below them the method that the window counts it as.
 const METHOD_BITS: u32 = 3;
 const ID_MASK: u64 = (1 << (TAG_BITS - METHOD_BITS)) - 1;

@@ -28,6 +28,7 @@ mod blocking;
 mod budget;
 mod cache;
 mod call;
+mod checkups;
 mod clients;
 mod command;
 mod connection;
@@ -35,6 +36,7 @@ mod deadlines;
 mod describe;
 mod effort;
 mod forward;
+mod found;
 mod guesses;
 mod guest;
 mod heap;
@@ -42,7 +44,9 @@ mod heartbeat;
 mod hub;
 mod info;
 mod input;
+mod judge;
 mod lanes;
+mod lease;
 mod library;
 mod limits;
 mod listener;
@@ -50,6 +54,7 @@ mod listing;
 mod metrics;
 mod naps;
 mod order;
+mod outcome;
 mod output;
 mod pipeline;
 mod probe;
@@ -57,6 +62,7 @@ mod reading;
 mod reload;
 mod resources;
 mod resp;
+mod runs;
 mod scripts;
 mod security;
 mod server;
@@ -69,12 +75,26 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod transact;
 mod transaction;
+mod tries;
 mod unsettled;
 mod users;
 mod window;
 
 pub use args::{Args, Listen};
 pub use heap::Metered;
-pub use resp::check_parser;
 pub use server::run;
+
+/// For fuzzing. Parses any bytes, whole and in pieces, and interprets the commands in them.
+///
+/// # Panics
+///
+/// If the pieces change the result, or the parser holds more than its limit.
+pub fn check_parser(data: &[u8]) {
+    let (source, users) = (guesses::Source::LOCAL, users::Users::sole(None));
+    let mut session = session::Session::new(0, source, users, Default::default());
+    for words in resp::parse_both_ways(data) {
+        session.interpret(&words);
+    }
+}

@@ -42,6 +42,9 @@ pub(crate) const CONNECTION_BYTES: usize = 64 << 20;
 /// more, none does.
 pub(crate) const SHARED_BYTES: usize = 1536 << 20;
 
+/// How many keys a call settles at once.
+pub(crate) const SETTLES_AT_ONCE: usize = 256;
+
 /// How many slow scripts and transactions one connection runs at once. Each takes a thread.
 pub(crate) const WORKERS: usize = 8;
 /// The heap that a slow script gets at first, and once that has been too little.

@@ -11,20 +11,18 @@ use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryFutureExt};
 use quorate_client::{Client, Entry, Scan, ScanPosition};
-use quorate_commands::{Cell, Pattern};
+use quorate_commands::{Cell, Pattern, is};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::cursors::Cursors;
-use crate::call::Fits;
 use crate::clients::Current;
-use crate::command::is;
-use crate::lanes::NO_ROOM;
-use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
+use crate::judge::Judge;
+use crate::order::{Cutoffs, Reach, Received, SUPERSEDED};
+use crate::outcome::{Failure, NO_ROOM, Outcome, PARTLY_FLUSHED};
 use crate::resources::Resources;
 use crate::resp::{Reply, integer};
-use crate::steps::Outcome;
-use crate::store::{Failure, PARTLY_FLUSHED};
+use crate::transact::Fits;
 use crate::unsettled::Unsettled;
 use crate::users::Rights;
 

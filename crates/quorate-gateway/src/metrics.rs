@@ -10,9 +10,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 
 use crate::command::{COMMANDS, Handler};
+use crate::outcome::{Failure, Outcome};
 use crate::resp::Reply;
-use crate::steps::Outcome;
-use crate::store::Failure;
 
 const ERRORS: [&str; 3] = ["refused", "not_applied", "outcome_unknown"];
 
@@ -79,7 +78,7 @@ impl Metrics {
     pub(crate) fn record(&self, command: Option<usize>, outcome: &Outcome, latency: Duration) {
         if let Some(command) = command {
             self.commands[command].inc();
-            if !matches!(COMMANDS[command].handler, Handler::Local(_)) {
+            if !matches!(COMMANDS[command].handler, Handler::Local) {
                 let create =
                     || self.family.get_or_create_owned(&[("command", COMMANDS[command].name)]);
                 self.latencies[command].get_or_init(create).observe(latency.as_secs_f64());

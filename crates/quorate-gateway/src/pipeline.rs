@@ -6,17 +6,17 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::call::Call;
-use crate::command::{COMMANDS, Gather, Work};
+use crate::command::{COMMANDS, Gather, Plan, Work};
 use crate::deadlines::{Arrival, Terms};
-use crate::lanes::{Lanes, NO_ROOM};
+use crate::lanes::Lanes;
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
 use crate::metrics::Metrics;
 use crate::order::Received;
+use crate::outcome::{Failure, NO_ROOM};
 use crate::output::Output;
 use crate::resp::{Protocol, Reply};
-use crate::session::Plan;
 use crate::steps::{Slot, Step};
-use crate::store::{Failure, Store};
+use crate::store::Store;
 
 /// Roughly what the queues spend on a command, and on each key of a call.
 const STEP_BYTES: usize = size_of::<Step>() + 128;

@@ -1,13 +1,10 @@
 //! What the gateway reports over HTTP: its readiness, and its client's view of the cluster.
 
-pub(crate) mod checkups;
-
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::future::select_ok;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::TypedMetric;
@@ -18,23 +15,13 @@ use quorate_client::{Client, Counters, Health, Reason, Reputation};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use self::checkups::Verdicts;
 use crate::budget::Budget;
-use crate::clients::Current;
-use crate::forward::Lease;
+use crate::checkups::Verdicts;
+use crate::clients::{Current, probe};
 use crate::heap;
+use crate::lease::Lease;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-const PROBE_KEYS: usize = 8;
-
-/// Reads a few keys. One answer makes the gateway ready: if a single stalled group made it unready,
-/// a load balancer would drop every gateway, and the healthy groups with them.
-pub(crate) async fn probe(client: &Client) -> Result<(), Reason> {
-    let client = client.with_timeout(PROBE_TIMEOUT);
-    let reads = (0..PROBE_KEYS).map(|key| client.get(format!("quorate:probe:{key}")));
-    select_ok(reads).await.map(drop).map_err(|error| error.reason().clone())
-}
 
 type Healths = BTreeMap<String, Health>;
 

@@ -11,10 +11,9 @@ use quorate_protocol::map::MapError;
 use tokio::signal::unix::Signal;
 use tokio::sync::{oneshot, watch};
 
-use crate::clients::Clients;
+use crate::clients::{Clients, probe};
 use crate::limits::DEFAULT_TIMEOUT;
 use crate::order::Arrivals;
-use crate::probe::probe;
 use crate::security::Tls;
 use crate::users::{Users, UsersFile};
 

@@ -1,29 +1,6 @@
-//! `EVAL` and its family.
-//!
-//! A script is a command of a [`Transaction`](crate::transaction::Transaction), and so a pure function
-//! of that transaction's keys. But only a run shows which keys it uses, whether it writes, and whether
-//! it needs the time. So a run that lacks any of those changes nothing, and the next is given them.
-//! A transaction with no script comes here too, if it is slow or must wait for the time.
-//!
-//! | Part | Job |
-//! |---|---|
-//! | `cache` | Keeps the compiled scripts, and what their runs have shown |
-//! | `run` | One run, on given contents |
-//! | `workers` | Runs the slow ones |
-//! | `threads` | Chooses the thread for a run |
-//! | `time` | Chooses its time |
-//! | `runner` | Keeps a slow run for as long as its keys are unchanged |
-//! | `call` | Repeats runs until one counts |
+//! `EVAL` and its family. The `cache` keeps the compiled scripts, and what their [runs](crate::runs) have shown.
 
 mod cache;
-mod call;
-mod run;
-mod runner;
-#[cfg(test)]
-mod tests;
-mod threads;
-mod time;
-mod workers;
 
 use std::sync::Arc;
 
@@ -33,9 +10,7 @@ use quorate_commands::{check_keys, integer, is};
 use quorate_scripts::{Invocation, Script, Seed};
 
 use self::cache::{Cache, Habits};
-pub(crate) use self::call::{Taken, run};
-use crate::describe::unknown_subcommand;
-use crate::resp::Reply;
+use crate::resp::{Reply, unknown_subcommand};
 use crate::users::{PackedPermit, Permit};
 
 /// The scripts with which django-redis increments a key, without their indentation. django-valkey has `server`
@@ -63,10 +38,10 @@ pub(crate) struct Form {
 
 /// One `EVAL` that has been parsed.
 pub(crate) struct Eval {
-    invocation: Invocation,
-    habits: Arc<Habits>,
-    is_read_only: bool,
-    permit: Permit,
+    pub(crate) invocation: Invocation,
+    pub(crate) habits: Arc<Habits>,
+    pub(crate) is_read_only: bool,
+    pub(crate) permit: Permit,
 }
 
 /// The same, on its way to another gateway.

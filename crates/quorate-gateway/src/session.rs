@@ -10,14 +10,14 @@ use quorate_commands::{Effect, too_distant};
 use crate::action::Action;
 use crate::blocking::pop::Pop;
 use crate::call::Call;
-use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys, is};
-use crate::describe::{REDIS_VERSION, unknown_subcommand};
+use crate::command::{self, COMMANDS, Command, Gather, Handler, Plan, Work, check_keys, is};
+use crate::describe::REDIS_VERSION;
 use crate::guesses::{Guess, Source};
 use crate::library::{Library, UNSUPPORTED};
 use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
-use crate::resp::{Protocol, Reply, integer, quote};
+use crate::resp::{Protocol, Reply, integer, ping, quote, unknown_subcommand};
 use crate::scripts::{Scripts, split_keys};
 use crate::transaction::Transaction;
 use crate::users::{self, DEFAULT_USER, Login, NOPERM, Rights, Users};
@@ -60,14 +60,6 @@ pub(crate) struct Session {
     pub(crate) library: Library,
     /// Set once no further request may be read.
     pub(crate) ended: bool,
-}
-
-/// What a request comes to.
-pub(crate) struct Plan<'a> {
-    /// Its place in [`COMMANDS`].
-    pub(crate) command: Option<usize>,
-    /// Work for the cluster, or else the reply.
-    pub(crate) work: Result<Work<'a>, Reply>,
 }
 
 impl Session {
@@ -231,15 +223,15 @@ impl Session {
         let each =
             |keys, action, gather| check_keys(keys).map(|()| Work::Each { keys, action, gather });
         match &command.handler {
-            Handler::Local(answer) => Err(answer(self, arguments)),
-            Handler::Session(begin) if command.name == "exec" => {
-                begin(self, arguments).map(Work::Call)
+            Handler::Local => Err(self.answer(command.name, arguments)),
+            Handler::Session if command.name == "exec" => {
+                self.begin(command.name, arguments).map(Work::Call)
             }
             _ if let Err(error) = self.check_intent() => {
                 self.note_refused(command.name.as_bytes());
                 Err(error)
             }
-            Handler::Session(begin) => begin(self, arguments).map(Work::Call),
+            Handler::Session => self.begin(command.name, arguments).map(Work::Call),
             Handler::Script(form) => Transaction::of_script(self.scripts.parse(
                 *form,
                 arguments,
@@ -275,6 +267,38 @@ impl Session {
         }
     }
 
+    /// Answers a command that concerns the connection alone.
+    fn answer(&mut self, name: &str, arguments: &[Bytes]) -> Reply {
+        match name {
+            "script" => self.script(arguments),
+            "unwatch" => self.unwatch(arguments),
+            "ping" => ping(arguments),
+            "echo" => Reply::Bulk(arguments[0].clone()),
+            "hello" => self.hello(arguments),
+            "auth" => self.auth(arguments),
+            "acl" => self.acl(arguments),
+            "client" => self.client(arguments),
+            "select" => self.select(arguments),
+            "quit" => self.quit(arguments),
+            "reset" => self.reset(arguments),
+            "multi" => self.multi(arguments),
+            "discard" => self.discard(arguments),
+            "command" => crate::describe::command(arguments),
+            "config" => crate::describe::config(arguments),
+            "info" => crate::info::info(self.metrics.upgrade(), arguments),
+            _ => unreachable!("{name} is not local"),
+        }
+    }
+
+    fn begin(&mut self, name: &str, arguments: &[Bytes]) -> Result<Call, Reply> {
+        match name {
+            "watch" => self.watch(arguments),
+            "quorate.resolve" => resolve(self, arguments),
+            "exec" => self.exec(arguments),
+            _ => unreachable!("{name} begins no call"),
+        }
+    }
+
     fn check_intent(&self) -> Result<(), Reply> {
         let cause = match self {
             Self { wants_other_database: true, .. } => {
@@ -305,10 +329,10 @@ impl Session {
         // A word is a slice of the input, all of which it would keep in memory.
         let arguments = &Vec::from_iter(arguments.iter().map(|word| Bytes::copy_from_slice(word)));
         match &command.handler {
-            Handler::Local(_) if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
-            Handler::Local(answer) if matches!(command.name, "ping" | "echo" | "script") => {
+            Handler::Local if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
+            Handler::Local if matches!(command.name, "ping" | "echo" | "script") => {
                 let is_load = command.name == "script" && is(&arguments[0], "load");
-                match answer(self, arguments) {
+                match self.answer(command.name, arguments) {
                     error @ Reply::Error(_) if is_load => return Err(error),
                     reply => self.transaction.add_reply(reply),
                 }
@@ -335,7 +359,7 @@ impl Session {
                 self.transaction.add_script(self.scripts.calling(command.name, arguments).into());
             }
             // A remedy would not have its effect on earlier writes of unknown outcome.
-            Handler::Local(_) | Handler::Session(_) | Handler::Remedy(_) | Handler::List => {
+            Handler::Local | Handler::Session | Handler::Remedy(_) | Handler::List => {
                 return Err(not_allowed());
             }
             Handler::Data(spec) => {
@@ -579,14 +603,6 @@ impl Session {
 
 pub(crate) fn resolve(_: &mut Session, arguments: &[Bytes]) -> Result<Call, Reply> {
     String::from_utf8_lossy(&arguments[0]).parse().map(Call::Resolve).map_err(Reply::error)
-}
-
-pub(crate) fn ping(arguments: &[Bytes]) -> Reply {
-    match arguments {
-        [] => Reply::status("PONG"),
-        [message] => Reply::Bulk(message.clone()),
-        _ => Reply::wrong_arity("ping"),
-    }
 }
 
 fn client_name(name: &[u8]) -> Result<Option<Bytes>, Reply> {

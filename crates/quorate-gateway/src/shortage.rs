@@ -4,7 +4,7 @@
 //! as far, can be refused with no round of its own.
 
 use crate::action::Cell;
-use crate::store::Failure;
+use crate::outcome::Failure;
 
 /// What the size of a key's record depends on.
 #[derive(Clone, Copy)]

@@ -11,8 +11,8 @@ use quorate_engine::composite::{Keep, MAX_BYTES};
 use tokio::time::Instant;
 
 use crate::action::{Cell, KeyAction, Value, convert};
+use crate::outcome::Failure;
 use crate::resp::Reply;
-use crate::store::Failure;
 
 pub(crate) struct Snapshot {
     pub(crate) keys: Vec<Bytes>,

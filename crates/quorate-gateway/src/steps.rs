@@ -19,17 +19,15 @@ use crate::batch::Batch;
 use crate::call::Call;
 use crate::deadlines::Terms;
 use crate::order::{Reach, Received, Ticket};
+use crate::outcome::{Outcome, size};
 use crate::reading::Reading;
-use crate::resp::{Protocol, Reply};
+use crate::resp::Protocol;
 use crate::shortage::Shortage;
-use crate::store::Failure;
 use crate::transaction::Transaction;
 use crate::window::Size;
 
 /// Numbers a connection's steps from 0.
 pub(crate) type StepId = u64;
-
-pub(crate) type Outcome = Result<Reply, Failure>;
 
 pub(crate) struct Step {
     pub(crate) slot: Slot,
@@ -401,11 +399,6 @@ impl Steps {
         self.sweep();
         self.tails.shrink_to(steps);
     }
-}
-
-/// A failure's cause is shared by the steps of one operation, and is not counted.
-pub(crate) fn size(outcome: &Outcome) -> usize {
-    outcome.as_ref().map_or(0, Reply::size)
 }
 
 impl Index<StepId> for Steps {

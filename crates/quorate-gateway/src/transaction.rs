@@ -11,18 +11,18 @@ use foldhash::{HashMap, HashSet};
 use quorate_client::{
     Content, Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE, Version,
 };
-use quorate_commands::{Effect, Pages};
+use quorate_commands::{Effect, Gather, Pages};
 
 pub(crate) use self::carried::Mark;
 pub(crate) use self::packed::Packed;
 use crate::action::{Action, Cell, convert};
-use crate::command::Gather;
 use crate::effort::{Allows, Effort};
-use crate::order::{Cutoffs, Judge, Reach, Received};
+use crate::judge::Judge;
+use crate::order::{Cutoffs, Reach, Received};
+use crate::outcome::Failure;
 use crate::reading::Reading;
 use crate::resp::Reply;
-use crate::scripts::{Eval, Taken};
-use crate::store::Failure;
+use crate::scripts::Eval;
 use crate::unsettled::Unsettled;
 
 /// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
@@ -47,6 +47,9 @@ pub(crate) enum Halt {
     /// A later command has ended it.
     Superseded,
 }
+
+/// Whether a script would break its connection's order by using a key that it has not declared.
+pub(crate) type Taken = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 /// A key's version at `WATCH`, once that has been read.
 pub(crate) type Watched = Arc<OnceLock<Version>>;

@@ -20,8 +20,9 @@ use slab::Slab;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use crate::action::{Cell, Value};
+use crate::found::{Done, Found};
 use crate::resp::Reply;
-use crate::store::{Done, Found, Operation, Queue, Store};
+use crate::store::{Operation, Queue, Store};
 
 /// It leaves a fifth of the 100 ms that a waiter may be late to the gateway's own work.
 pub(super) const PERIOD: Duration = Duration::from_millis(80);

@@ -20,7 +20,7 @@ const MAX_SOURCES: usize = 1024;
 const SOURCE_BYTES: usize = 512;
 
 pub(crate) struct Pop {
-    pub(super) spec: &'static Spec,
+    pub(crate) spec: &'static Spec,
     arguments: Vec<Bytes>,
     wait: Wait,
     /// Absent until it begins to wait.
@@ -39,7 +39,7 @@ struct Waiting {
 }
 
 /// What a pop does next.
-pub(super) enum Step {
+pub(crate) enum Step {
     /// The flag says whether a source has just had an element.
     Try(Vec<Bytes>, bool),
     TimeOut,
@@ -62,7 +62,7 @@ impl Pop {
     }
 
     /// Call it while no try is running, and say whether the last one has just `found_nothing`.
-    pub(super) fn poll<S: Store>(
+    pub(crate) fn poll<S: Store>(
         &mut self,
         cx: &mut Context,
         found_nothing: bool,

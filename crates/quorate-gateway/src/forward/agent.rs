@@ -23,11 +23,12 @@ use super::pipe::Pipe;
 use super::share::Share;
 use super::{Ending, Finish, Homes, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
 use crate::budget::{Account, Budget};
+use crate::found::Done;
 use crate::listener::Listener;
 use crate::probe::Probe;
 use crate::resources::Resources;
 use crate::scripts::Scripts;
-use crate::store::{Done, Operation, Queue, Store};
+use crate::store::{Operation, Queue, Store};
 
 /// Strangers can hold this many descriptors, each for a timeout.
 const HANDSHAKES: usize = 32;

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::link::Link;
 use super::{Finish, Job, Settings};
-use crate::call::latest;
+use crate::transact::latest;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How many names are tried for each group. One that has no slots gets none.

@@ -19,12 +19,14 @@ use super::homes::{Kind, Route};
 use super::link::Sent;
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::budget::Reservation;
-use crate::call::{self, Call};
+use crate::call::Call;
+use crate::found::{Done, Found};
 use crate::guest::Proposal;
-use crate::lanes::{NO_ROOM, OVERDUE};
-use crate::order::{Caller, Cutoffs, Judge};
-use crate::steps::{Outcome, size};
-use crate::store::{Done, Failure, Found, Operation};
+use crate::judge::{Caller, Judge};
+use crate::order::Cutoffs;
+use crate::outcome::{Failure, NO_ROOM, OVERDUE, Outcome, size};
+use crate::store::Operation;
+use crate::transact::{self};
 
 const HOME_LOST: &str = "the gateway that ran the command for this one did not finish it in time";
 
@@ -83,7 +85,7 @@ impl Errand {
         self,
         homes: &Arc<Homes>,
     ) -> Result<BoxFuture<'static, Result<Found, Self>>, Self> {
-        let latest = call::latest(self.deadline);
+        let latest = transact::latest(self.deadline);
         match (
             self.route(homes).and_then(|route| self.set_out(homes, route, latest)),
             &self.operation,
@@ -297,5 +299,5 @@ async fn resolve(homes: &Homes, key: Id, attempt: TransactionId) -> Option<bool>
             _ => {}
         }
     }
-    call::resolve(&homes.settings.clients, attempt).await
+    transact::resolve(&homes.settings.clients, attempt).await
 }

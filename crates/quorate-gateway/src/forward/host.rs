@@ -10,14 +10,15 @@ use tokio::time::Instant;
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::batch::Batch;
 use crate::budget::Account;
-use crate::call::{Proposed, latest, run_transaction, transact};
+use crate::call::run_transaction;
+use crate::found::Done;
 use crate::guest::{Guest, Questions};
-use crate::order::Judge;
+use crate::judge::Judge;
+use crate::outcome::{Failure, Outcome, size};
 use crate::reading::Reading;
 use crate::resources::Resources;
 use crate::scripts::Scripts;
-use crate::steps::{Outcome, size};
-use crate::store::{Done, Failure};
+use crate::transact::{Proposed, latest, transact};
 use crate::transaction::MAX_HELD;
 
 /// A transaction copies and decodes its key for each update in it, so those of larger values are declined.

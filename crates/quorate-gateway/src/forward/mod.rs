@@ -16,7 +16,6 @@ mod errand;
 mod homes;
 mod host;
 mod hot;
-mod lease;
 mod link;
 mod origin;
 mod pipe;
@@ -38,7 +37,6 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 
 pub(crate) use self::agent::Agent;
 pub(crate) use self::homes::Homes;
-pub(crate) use self::lease::Lease;
 pub(crate) use self::origin::Origin;
 use self::pipe::Message;
 use self::share::Share;
@@ -46,10 +44,10 @@ use crate::action::Value;
 use crate::batch::Item;
 use crate::clients::Current;
 use crate::guest::Question;
+use crate::lease::Lease;
 use crate::order::Write;
+use crate::outcome::{Failure, Outcome};
 use crate::reading::Reading;
-use crate::steps::Outcome;
-use crate::store::Failure;
 use crate::transaction::Packed;
 
 /// Links are part of the [wire](quorate_protocol::wire::VERSION), and have its version.

@@ -22,7 +22,8 @@ use super::errand::Errand;
 use super::link::{Link, Mailbox, Peer};
 use super::{Ending, Homes};
 use crate::clients::Current;
-use crate::store::{ClientQueues, Done, Ended, Found, Operation, Queue, Store};
+use crate::found::{Done, Ended, Found};
+use crate::store::{ClientQueues, Operation, Queue, Store};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// How long a group's gets are not forwarded after an agent has declined one.

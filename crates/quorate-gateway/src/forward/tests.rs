@@ -16,12 +16,13 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
-use super::lease::TERM;
 use super::pipe::Pipe;
 use super::{Ending, Homes, Lease, Origin, PROTOCOL, Request, Response, Settings};
 use crate::action::Value;
 use crate::clients::tests::of_silent_groups;
-use crate::store::{Done, Operation, Queue, Store};
+use crate::found::Done;
+use crate::lease::TERM;
+use crate::store::{Operation, Queue, Store};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -76,7 +77,7 @@ async fn origin(role: Role) -> (Origin, Lease, impl Sized) {
 
 /// Whether one of so many gets is answered. One that goes to the servers fails.
 async fn believes(origin: &Origin, gets: u32) -> bool {
-    let (mut queue, mut ended) = (origin.queue(), crate::store::Ended::new());
+    let (mut queue, mut ended) = (origin.queue(), crate::found::Ended::new());
     for _ in 0..gets {
         queue.push(0, &"key".into(), Operation::Get, Instant::now() + Duration::from_secs(1));
         tokio::time::sleep(Duration::from_millis(20)).await;

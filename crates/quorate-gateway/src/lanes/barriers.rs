@@ -10,10 +10,9 @@ use foldhash::HashSet;
 
 use super::Lanes;
 use crate::call::Call;
-use crate::scripts::Taken;
 use crate::steps::StepId;
 use crate::store::Store;
-use crate::transaction::Transaction;
+use crate::transaction::{Taken, Transaction};
 
 impl<S: Store> Lanes<S> {
     pub(crate) fn has_barrier(&self) -> bool {

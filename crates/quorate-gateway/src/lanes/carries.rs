@@ -5,10 +5,11 @@
 //! all. Both have been sent and neither has been answered, so they may take effect at one instant. If that
 //! is not applied, each starts again by itself.
 
-use super::{Lanes, OVERDUE, Start};
+use super::{Lanes, Start};
+use crate::outcome::{Failure, OVERDUE, Outcome};
 use crate::resp::Reply;
-use crate::steps::{Outcome, StepId};
-use crate::store::{Failure, Store};
+use crate::steps::StepId;
+use crate::store::Store;
 use crate::transaction::Transaction;
 
 /// The steps in between keep a carried step's reply waiting, so they must be few.

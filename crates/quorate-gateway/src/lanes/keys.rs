@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use quorate_client::Provenance;
 
-use super::{Lanes, NO_ROOM, Start, quotas};
+use super::{Lanes, Start, quotas};
 use crate::action::{Action, Cell, Method, Value};
 use crate::batch::{Batch, Item};
 use crate::budget::Account;
 use crate::effort::Effort;
+use crate::outcome::{Failure, NO_ROOM};
 use crate::reading::Reading;
 use crate::steps::{OnKey, Serves, StepId};
-use crate::store::{Failure, Operation, Store};
+use crate::store::{Operation, Store};
 
 /// The first and the last of the steps that an operation serves.
 type Span = (StepId, StepId);

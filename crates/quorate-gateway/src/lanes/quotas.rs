@@ -8,9 +8,10 @@ use std::sync::Arc;
 use super::Lanes;
 use crate::action::Method;
 use crate::batch::Batch;
+use crate::outcome::Failure;
 use crate::shortage::Shortage;
 use crate::steps::{OnKey, StepId};
-use crate::store::{Failure, Store};
+use crate::store::Store;
 
 /// Whether the refusals that they have met let a `step` ride on an operation of the `first`.
 pub(super) fn may_share(method: Method, first: &OnKey, step: &OnKey) -> bool {

@@ -5,8 +5,9 @@ use tokio::time::Instant;
 use super::sequence::Sequence;
 use super::{IN_DOUBT, Lanes, Start};
 use crate::action::Method;
+use crate::outcome::Failure;
 use crate::steps::{Serves, StepId};
-use crate::store::{Failure, Operation, Store};
+use crate::store::{Operation, Store};
 
 impl<S: Store> Lanes<S> {
     /// Whether a ready step must wait for a remedy, which it then starts.

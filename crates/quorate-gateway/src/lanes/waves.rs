@@ -13,11 +13,13 @@ use tokio::time::Instant;
 use super::{Lanes, Start};
 use crate::action::{Action, Method};
 use crate::call::Call;
+use crate::found::{Done, Found};
 use crate::order::Received;
+use crate::outcome::Failure;
 use crate::resp::Reply;
 use crate::scripts::Eval;
 use crate::steps::{Serves, Step, StepId, Task, Wave};
-use crate::store::{Done, Failure, Found, Operation, Store};
+use crate::store::{Operation, Store};
 use crate::transaction::Transaction;
 use crate::window::Size;
 

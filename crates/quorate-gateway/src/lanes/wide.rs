@@ -15,8 +15,9 @@ use tokio::time::{Interval, interval};
 use super::Lanes;
 use crate::action::{Action, Cell, KeyAction};
 use crate::effort::{BUCKET, Effort, has_spare_time};
+use crate::found::{Done, Found};
 use crate::steps::{Serves, StepId};
-use crate::store::{Done, Found, Store};
+use crate::store::Store;
 
 const WIDE: usize = 32 << 10;
 

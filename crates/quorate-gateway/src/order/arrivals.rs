@@ -115,7 +115,7 @@ impl Arrivals {
     }
 
     /// Whether a write has waited so long that its key may have been dropped, with a cutoff that would end it.
-    pub(super) fn may_outlast_cutoffs(&self, received: Received) -> bool {
+    pub(crate) fn may_outlast_cutoffs(&self, received: Received) -> bool {
         let needed = self.now().saturating_sub(received.earliest).saturating_mul(2);
         needed > ANNOTATION_LIFE && needed > (self.annotation_life)()
     }
@@ -154,7 +154,7 @@ impl Arrivals {
 
 /// One connection, for as long as any of its writes may run.
 pub(crate) struct Sender {
-    pub(super) all: Arc<Arrivals>,
+    pub(crate) all: Arc<Arrivals>,
     pub(crate) id: u64,
     closed: Arc<Closing>,
     /// Whether it has taken what it can of its input since it closed.
@@ -210,7 +210,7 @@ impl Sender {
         self.requires_peer.store(is_on, SeqCst);
     }
 
-    pub(super) fn lacks_peer(&self) -> bool {
+    pub(crate) fn lacks_peer(&self) -> bool {
         self.requires_peer.load(SeqCst) && self.has_ended()
     }
 
@@ -241,7 +241,7 @@ impl Sender {
         self.has_ended() || received.earliest < received.at && self.may_hide_close.load(Relaxed)
     }
 
-    pub(super) fn write(&self, received: Received) -> Write {
+    pub(crate) fn write(&self, received: Received) -> Write {
         let connection = (self.id % u64::from(u32::MAX)) as u32 + 1;
         let now = self.all.now();
         Write {

@@ -37,7 +37,7 @@ impl Reach {
 
 /// A gateway's run, and one of its connections. Neither is 0, which stands for several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Source {
+pub(crate) struct Source {
     pub(super) gateway: u32,
     pub(super) connection: u32,
 }
@@ -45,13 +45,13 @@ pub(super) struct Source {
 /// A command as it is about to take effect.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Write {
-    pub(super) source: Source,
-    pub(super) received: Received,
-    pub(super) is_given_up: bool,
-    pub(super) now: Micros,
+    pub(crate) source: Source,
+    pub(crate) received: Received,
+    pub(crate) is_given_up: bool,
+    pub(crate) now: Micros,
     /// How far those times are ahead of the wall clock, since that was set back.
-    pub(super) lead: Micros,
-    pub(super) timeout: Micros,
+    pub(crate) lead: Micros,
+    pub(crate) timeout: Micros,
 }
 
 impl Write {
@@ -173,7 +173,7 @@ impl Cutoffs {
     /// Whether there are cutoffs from after a write was received, and plain overwrites have left them all. The key
     /// then holds what it would if the write had been applied just before the last. One that lies in the future
     /// is from a fast clock, and may be from before the write.
-    pub(super) fn show_overwrite_since(&self, write: &Write) -> bool {
+    pub(crate) fn show_overwrite_since(&self, write: &Write) -> bool {
         let since = write.received.earliest;
         self.last_used <= write.by_wall_clock().received.earliest
             && self.each.iter().any(|it| since < it.time)
@@ -184,7 +184,7 @@ impl Cutoffs {
     /// the other is for gateways that would take that one for a fast clock's.
     ///
     /// A command that `is_blind` does not depend on what the key held.
-    pub(super) fn raise(&mut self, write: &Write, reach: Reach, is_blind: bool) {
+    pub(crate) fn raise(&mut self, write: &Write, reach: Reach, is_blind: bool) {
         let (gateway, wall) = (write.source.gateway, write.now.saturating_sub(write.lead));
         let mut own = self.take(gateway);
         if write.lead > CLOCK_AGREEMENT {

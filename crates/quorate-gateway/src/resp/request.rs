@@ -303,26 +303,18 @@ fn events(data: &[u8], piece: usize, room: usize) -> Vec<Event> {
     events
 }
 
-/// For fuzzing. Parses any bytes, whole and in pieces, and interprets the commands in them.
+/// Parses any bytes, whole and in pieces, and gives the commands in them.
 ///
 /// # Panics
 ///
 /// If the pieces change the result, or the parser holds more than its limit.
-pub fn check_parser(data: &[u8]) {
+pub(crate) fn parse_both_ways(data: &[u8]) -> Vec<Vec<Bytes>> {
     const ROOM: usize = 1 << 10;
     let whole = events(data, usize::MAX, ROOM);
     for piece in [1, 7] {
         assert_eq!(events(data, piece, ROOM), whole);
     }
-    let mut session = crate::session::Session::new(
-        0,
-        crate::guesses::Source::LOCAL,
-        crate::users::Users::sole(None),
-        Default::default(),
-    );
-    for words in whole.into_iter().flatten().flatten() {
-        session.interpret(&words);
-    }
+    whole.into_iter().flatten().flatten().collect()
 }
 
 #[cfg(test)]
@@ -398,7 +390,7 @@ mod tests {
         fn noise_parses_the_same_in_pieces(
             noise in r#"(\*[0-3]\r\n|\$[0-3]\r\n|\$2000\r\n|\r\n|SET |HELLO |[-*$"'\\ a1\n]){0,30}"#,
         ) {
-            check_parser(noise.as_bytes());
+            crate::check_parser(noise.as_bytes());
         }
     }
 }

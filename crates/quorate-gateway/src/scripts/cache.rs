@@ -13,47 +13,47 @@ use crate::resp::Reply;
 const SHELF_BYTES: usize = 16 << 20;
 const OVERHEAD: usize = 256;
 
-pub(super) type Entry = (Arc<Script>, Arc<Habits>);
+pub(crate) type Entry = (Arc<Script>, Arc<Habits>);
 
 /// What a script's runs have shown. It only saves runs, and no answer rests on it.
 #[derive(Default)]
-pub(super) struct Habits {
-    pub(super) has_run: Flag,
+pub(crate) struct Habits {
+    pub(crate) has_run: Flag,
     /// Whether one has called a command that writes, one that needs the time, or one on a key that
     /// was not declared.
-    pub(super) writes: Flag,
-    pub(super) needs_time: Flag,
-    pub(super) strays: Flag,
+    pub(crate) writes: Flag,
+    pub(crate) needs_time: Flag,
+    pub(crate) strays: Flag,
     /// Whether the last one was too slow for the client's thread.
-    pub(super) is_slow: Flag,
+    pub(crate) is_slow: Flag,
     /// Whether one has needed a large heap.
-    pub(super) is_large: Flag,
+    pub(crate) is_large: Flag,
     last_duration: Mutex<Duration>,
 }
 
 impl Habits {
     /// How long the last run on a worker took.
-    pub(super) fn last_duration(&self) -> MutexGuard<'_, Duration> {
+    pub(crate) fn last_duration(&self) -> MutexGuard<'_, Duration> {
         self.last_duration.lock().expect("never poisoned")
     }
 }
 
 #[derive(Default)]
-pub(super) struct Flag(AtomicBool);
+pub(crate) struct Flag(AtomicBool);
 
 impl Flag {
-    pub(super) fn get(&self) -> bool {
+    pub(crate) fn get(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
 
-    pub(super) fn set(&self, is_on: bool) {
+    pub(crate) fn set(&self, is_on: bool) {
         self.0.store(is_on, Ordering::Relaxed);
     }
 }
 
 /// A caller of `EVAL` has the source, so a flood of those must not push out what others have loaded.
 #[derive(Default)]
-pub(super) struct Cache {
+pub(crate) struct Cache {
     evaluated: Mutex<Shelf>,
     loaded: Mutex<Shelf>,
 }
@@ -74,7 +74,7 @@ fn lock(shelf: &Mutex<Shelf>) -> MutexGuard<'_, Shelf> {
 }
 
 impl Cache {
-    pub(super) fn find(&self, name: &[u8]) -> Option<Entry> {
+    pub(crate) fn find(&self, name: &[u8]) -> Option<Entry> {
         let mut digest = Digest::try_from(name).ok()?;
         digest.make_ascii_lowercase();
         let on = |shelf| lock(shelf).entries.get(&digest).cloned();
@@ -82,7 +82,7 @@ impl Cache {
     }
 
     /// Finds or compiles the script with this source.
-    pub(super) fn add(&self, source: &[u8], is_loaded: bool) -> Result<Entry, Reply> {
+    pub(crate) fn add(&self, source: &[u8], is_loaded: bool) -> Result<Entry, Reply> {
         // SHA-1 has collisions, and a caller that sends a source gets that source run.
         let entry = match self.find(&digest_of(source)).filter(|it| it.0.source() == source) {
             Some(entry) if !is_loaded => return Ok(entry),
@@ -93,7 +93,7 @@ impl Cache {
         Ok(entry)
     }
 
-    pub(super) fn clear(&self) {
+    pub(crate) fn clear(&self) {
         *lock(&self.loaded) = Shelf::default();
         *lock(&self.evaluated) = Shelf::default();
     }

@@ -10,8 +10,9 @@ use quorate_protocol::time::SECOND;
 use tokio::time::sleep;
 
 use super::{Fate, Gateway, apply, each};
+use crate::judge::Caller;
 use crate::limits::DEFAULT_TIMEOUT;
-use crate::order::{Arrivals, Caller, Cutoffs};
+use crate::order::{Arrivals, Cutoffs};
 
 const MOMENT: Duration = Duration::from_millis(5);
 const HOUR: i64 = 3_600_000;

@@ -10,8 +10,8 @@ use super::{Fate, Gateway, apply, request};
 use crate::call::Call;
 use crate::command::Work;
 use crate::guesses::Source;
+use crate::judge::{Caller, Judge};
 use crate::limits::DEFAULT_TIMEOUT;
-use crate::order::{Caller, Judge};
 use crate::session::Session;
 use crate::users::Users;
 

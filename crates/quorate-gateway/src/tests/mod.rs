@@ -79,18 +79,20 @@ use tokio_util::sync::CancellationToken;
 
 use crate::action::{Value, convert};
 use crate::budget::Budget;
-use crate::call::{Call, latest};
+use crate::call::Call;
 use crate::connection::{self, Accepted, Shared};
+use crate::found::{Done, Ended, Found};
 use crate::guesses::Source;
 use crate::heartbeat::Heartbeat;
-use crate::lanes::NO_ROOM;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::{Arrivals, SUPERSEDED, Sender};
+use crate::outcome::{Failure, NO_ROOM};
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
-use crate::store::{Done, Ended, Failure, Found, Operation, Queue, Store};
+use crate::store::{Operation, Queue, Store};
+use crate::transact::latest;
 use crate::transaction::Halt;
 use crate::users::Users;
 

@@ -7,8 +7,9 @@ use quorate_client::Version;
 
 use super::{Command, Key, Transaction};
 use crate::action::Action;
-use crate::call::SETTLES_AT_ONCE;
-use crate::order::{Judge, Reach, Received};
+use crate::judge::Judge;
+use crate::limits::SETTLES_AT_ONCE;
+use crate::order::{Reach, Received};
 use crate::reading::Reading;
 use crate::scripts::{PackedEval, Scripts};
 

@@ -25,10 +25,13 @@ use crate::forward::homes::{Kind, Links};
 use crate::forward::pipe::Pipe;
 use crate::forward::share::Share;
 use crate::forward::{Finish, Homes, Job, PROTOCOL, Request, Response};
+use crate::found::Done;
 use crate::guest::{Proposal, Question};
-use crate::order::{Arrivals, Caller, Cutoffs, Judge, Reach, Received};
+use crate::judge::{Caller, Judge};
+use crate::order::{Arrivals, Cutoffs, Reach, Received};
+use crate::outcome::Failure;
 use crate::resp::Reply;
-use crate::store::{Done, Failure, Operation};
+use crate::store::Operation;
 use crate::transaction::Transaction;
 
 struct Scene {

@@ -24,11 +24,12 @@ use crate::forward::pipe::Pipe;
 use crate::forward::share::Share;
 use crate::forward::{Agent, Ending, Finish, Job, PROTOCOL, Request, Response, Work};
 use crate::guest::{Guest, Proposal, Question};
-use crate::order::{Judge, Reach, Received, Write};
+use crate::judge::Judge;
+use crate::order::{Reach, Received, Write};
+use crate::outcome::Failure;
 use crate::probe::Probe;
 use crate::resp::Reply;
 use crate::scripts::Scripts;
-use crate::store::Failure;
 use crate::transaction::Transaction;
 
 const RECEIVED: Received = Received { at: 9, earliest: 8 };

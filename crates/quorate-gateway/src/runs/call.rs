@@ -17,22 +17,18 @@ use super::run::{Ran, Scope, Shown, Written};
 use super::runner::Runner;
 use super::threads::Job;
 use super::time::await_deadline;
-use crate::call::{Fits, Proposed, settle, transact, while_wanted};
-use crate::lanes::{NO_ROOM, OVERDUE};
+use crate::found::{Done, Found};
 use crate::limits::LARGE_HEAP;
 use crate::order::SUPERSEDED;
+use crate::outcome::{Failure, NO_ROOM, OVERDUE, Outcome};
 use crate::reading::{EarlyReading, Reading};
 use crate::resources::Resources;
 use crate::resp::Reply;
-use crate::steps::Outcome;
-use crate::store::{Done, Failure, Found};
+use crate::transact::{Fits, Proposed, settle, transact, while_wanted};
 use crate::transaction::Transaction;
 
 const OUT_OF_ORDER: &str =
     "the script used a key that it had not declared, and that another command of the pipeline uses";
-
-/// Whether a script would break its connection's order by using a key that it has not declared.
-pub(crate) type Taken = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 /// What the client's thread needs for the runs on one set of keys.
 struct Function {
@@ -57,7 +53,7 @@ pub(crate) async fn run(
     fits: Fits,
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
-    let pager = crate::call::pager(&transaction, resources, deadline);
+    let pager = crate::transact::pager(&transaction, resources, deadline);
     let runner = |keys: &Arc<[Declared]>, clock, aim| {
         let (pages, resources) = (pager.pages().clone(), resources.clone());
         let scope = Scope {

@@ -12,13 +12,13 @@ use super::run::{Ran, Scope, Shown};
 use super::runner::Runner;
 use super::threads::Job;
 use super::time::Aim;
-use super::{Form, Scripts};
 use crate::budget::{Account, Budget};
 use crate::clients::tests::of_silent_servers;
 use crate::limits::SHARED_BYTES;
 use crate::reading::Reading;
 use crate::resources::Resources;
 use crate::resp::Reply;
+use crate::scripts::{Form, Scripts};
 use crate::transaction::Transaction;
 
 /// A runner for the arguments of an `EVAL`.

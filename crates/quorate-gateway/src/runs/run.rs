@@ -14,13 +14,12 @@ use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_scripts::{Host, Limits, Stop};
 
-use super::Eval;
 use super::time::Aim;
 use crate::effort::Allows;
+use crate::outcome::Failure;
 use crate::resources::Resources;
-use crate::resp::Reply;
-use crate::session;
-use crate::store::Failure;
+use crate::resp::{self, Reply};
+use crate::scripts::Eval;
 use crate::transaction::{Halt, Mark, Transaction};
 
 /// The most keys that a script may use, if any is undeclared.
@@ -277,7 +276,7 @@ impl Host for Commands<'_, '_> {
             (Some(spec), _) if spec.accepts(arguments.len()) => {
                 return self.on_keys(spec, arguments);
             }
-            (None, _) if is(name, "ping") => session::ping(arguments),
+            (None, _) if is(name, "ping") => resp::ping(arguments),
             (None, [text]) if is(name, "echo") => Reply::Bulk(text.clone()),
             (None, [database]) if is(name, "select") && database == "0" => Reply::OK,
             (None, [_]) if is(name, "select") => self.refuse("DB index is out of range".into()),

@@ -12,7 +12,7 @@ use quorate_client::keys::{Access, Role};
 use tokio::time::Instant;
 
 /// How long links may last after the start of the last probe read that succeeded.
-pub(super) const TERM: Duration = Duration::from_secs(5);
+pub(crate) const TERM: Duration = Duration::from_secs(5);
 
 const RENEWAL_CHECK: Duration = Duration::from_millis(5);
 
@@ -38,13 +38,13 @@ impl Lease {
     }
 
     /// Waits while it has run out with no probe having failed.
-    pub(super) async fn renewed(&self) {
+    pub(crate) async fn renewed(&self) {
         while self.0.lock().expect("never poisoned").is_ok_and(|began| began.elapsed() >= TERM) {
             tokio::time::sleep(RENEWAL_CHECK).await;
         }
     }
 
-    pub(super) fn check(&self) -> io::Result<()> {
+    pub(crate) fn check(&self) -> io::Result<()> {
         let began = self.0.lock().expect("never poisoned").map_err(io::Error::other)?;
         (began.elapsed() < TERM).then_some(()).ok_or_else(|| io::Error::other(UNPROVEN))
     }
