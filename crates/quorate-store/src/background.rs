@@ -1,9 +1,13 @@
 //! A background thread that ends when its handle is dropped.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+
+/// Waking costs as much as checking a tenth of a megabyte.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Background(Option<(SyncSender<()>, JoinHandle<()>)>);
 
@@ -11,7 +15,11 @@ pub struct Background(Option<(SyncSender<()>, JoinHandle<()>)>);
 pub struct Stopped;
 
 /// How a background thread waits.
-pub struct Pacer(Receiver<()>);
+pub struct Pacer {
+    wakes: Receiver<()>,
+    /// The sleep that has been put off.
+    owed: Cell<Duration>,
+}
 
 impl Background {
     pub fn spawn(
@@ -20,7 +28,7 @@ impl Background {
     ) -> io::Result<Self> {
         let (alive, watch) = mpsc::sync_channel(1);
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            let _ = work(&Pacer(watch));
+            let _ = work(&Pacer { wakes: watch, owed: Cell::default() });
         })?;
         Ok(Self(Some((alive, thread))))
     }
@@ -44,7 +52,7 @@ impl Drop for Background {
 
 impl Pacer {
     pub fn sleep(&self, time: Duration) -> Result<(), Stopped> {
-        match self.0.recv_timeout(time) {
+        match self.wakes.recv_timeout(time) {
             Err(RecvTimeoutError::Disconnected) => Err(Stopped),
             _ => Ok(()),
         }
@@ -55,8 +63,10 @@ impl Pacer {
         self.spend(64 << 20, bytes_per_second)
     }
 
-    /// Waits as long as `bytes` take at `bytes_per_second`, which must not be zero.
+    /// Waits as long as `bytes` take at `bytes_per_second`, which must not be zero. Short waits are added up.
     pub fn spend(&self, bytes: u64, bytes_per_second: u64) -> Result<(), Stopped> {
-        self.sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64))
+        let time = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
+        self.owed.update(|owed| owed + time);
+        self.sleep(if self.owed.get() < SHORTEST_PAUSE { Duration::ZERO } else { self.owed.take() })
     }
 }

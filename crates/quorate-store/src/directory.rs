@@ -22,10 +22,9 @@ use crate::{BIRTH_DRAFT, BIRTH_FILE, OpenError, RESTORE_MARK, identity, rescue};
 /// The format file, until it is complete.
 const DRAFT: &str = "creating";
 /// What a directory may hold and still count as empty.
-const IGNORED: [&str; 9] = [
+const IGNORED: [&str; 8] = [
     DRAFT,
     name::DRAFT,
-    name::SPARE,
     name::RESERVE,
     name::SHORT_RESERVE,
     RESTORE_MARK,
@@ -70,6 +69,7 @@ impl Directory {
         let mut names = files.names().map_err(io)?;
         let bitmaps = Vec::from_iter(names.extract_if(.., |name| name::BITMAPS.contains(&&**name)));
         names.retain(|name| !IGNORED.contains(&name.as_str()) && !name.ends_with(rescue::KEPT));
+        names.retain(|name| !name.starts_with(name::SPARE));
         names.sort();
         let mut segments = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
         segments.sort();

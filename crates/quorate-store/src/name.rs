@@ -9,6 +9,7 @@ pub const DRAFT: &str = "segment.draft";
 /// A retired segment's file. Overwriting it takes no new pages or extents, and a sync then updates
 /// no metadata. What it held has another salt, so it is never read as part of the new segment.
 pub const SPARE: &str = "segment.spare";
+pub const MOST_SPARES: usize = 17;
 /// Holds space for a full disk. Nothing is ever written to it or read from it.
 pub const RESERVE: &str = "reserve";
 /// An empty file, which says that a store has not had a whole reserve since its upgrade from `log-1`.
@@ -55,4 +56,14 @@ impl fmt::Display for Name {
             None => write!(f, ".log"),
         }
     }
+}
+
+/// The name of the spare that lies on this many others.
+pub fn spare(others: usize) -> String {
+    if others == 0 { SPARE.into() } else { format!("{SPARE}.{others}") }
+}
+
+/// Every name that a spare can have.
+pub fn spares() -> impl Iterator<Item = String> {
+    (0..MOST_SPARES).map(spare)
 }

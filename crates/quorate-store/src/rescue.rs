@@ -14,7 +14,7 @@ use rustix::io::retry_on_intr;
 
 use crate::directory::FLAGGED;
 use crate::files::Files;
-use crate::name::{DRAFT, Name, RESERVE, SPARE};
+use crate::name::{DRAFT, Name, RESERVE, spares};
 
 const PAGE: usize = 4096;
 /// How often a page must fail before it is given up.
@@ -132,7 +132,7 @@ fn check_disk(files: &Files, names: &[String]) -> io::Result<()> {
 
 fn replace(files: &Files, name: &str, bytes: &[u8]) -> io::Result<()> {
     // The copy may need their space. The open takes the reserve again.
-    for room in [RESERVE, SPARE] {
+    for room in &Vec::from_iter(spares().chain([RESERVE.into()])) {
         _ = files.remove(room);
     }
     let draft = files.create(DRAFT)?;

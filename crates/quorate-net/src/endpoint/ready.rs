@@ -68,6 +68,8 @@ pub(super) struct RoundRobin {
     turns: VecDeque<Flow>,
     /// Has no empty queue.
     flows: HashMap<Flow, VecDeque<u64>>,
+    /// The last queue that was emptied, for the next flow.
+    spare: VecDeque<u64>,
 }
 
 impl RoundRobin {
@@ -83,7 +85,7 @@ impl RoundRobin {
     /// Lets [`RoundRobin::pop`] return those that have been pushed so far.
     pub(super) fn take_arrivals(&mut self) {
         for (flow, id) in self.arrivals.drain(..) {
-            let queue = self.flows.entry(flow).or_default();
+            let queue = self.flows.entry(flow).or_insert_with(|| std::mem::take(&mut self.spare));
             self.turns.extend(queue.is_empty().then_some(flow));
             queue.push_back(id);
         }
@@ -94,7 +96,7 @@ impl RoundRobin {
         let queue = self.flows.get_mut(&flow)?;
         let id = queue.pop_front();
         if queue.is_empty() {
-            self.flows.remove(&flow);
+            self.spare = self.flows.remove(&flow)?;
         } else {
             self.turns.push_back(flow);
         }

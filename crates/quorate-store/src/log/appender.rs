@@ -19,7 +19,7 @@ use super::state::{self, State};
 use super::summary::Entry;
 use super::updates::Plan;
 use super::{marks, presence};
-use crate::name::{DRAFT, Name, SPARE};
+use crate::name::{DRAFT, Name, spare};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
 const MAX_SEGMENT_BYTES: u64 = 128 << 20;
@@ -51,6 +51,8 @@ pub struct Appender {
     pub segment_bytes: u64,
     min_limit: u64,
     pub slack_percent: u32,
+    /// Whether compaction was due when it last chose a segment.
+    pub was_due: bool,
     /// The size that the reserve's part for essential commits grows to, however small the store is.
     with_headroom: u64,
     /// The buffers of the last commit.
@@ -109,10 +111,11 @@ impl Draft {
         Self { name, place: segments.free_place(), frame }
     }
 
-    /// Puts its file in place. If that fails, the log is unchanged.
-    fn write(&self, state: &State, in_spare: bool) -> io::Result<File> {
-        let (files, name) = (&state.directory.files, if in_spare { SPARE } else { DRAFT });
-        let file = if in_spare { files.open_or_create(name) } else { files.create(name) }?;
+    /// Puts its file in place, which is the last of the `spares` if there are any. If that fails, the log is unchanged.
+    fn write(&self, state: &State, spares: usize) -> io::Result<File> {
+        let files = &state.directory.files;
+        let name = &spares.checked_sub(1).map_or(DRAFT.into(), spare);
+        let file = if spares > 0 { files.open_or_create(name) } else { files.create(name) }?;
         file.write_all_at(&self.frame.bytes, 0)?;
         file.sync_all()?;
         files.rename(name, &self.name.to_string())?;
@@ -135,7 +138,7 @@ impl Appender {
         let newest = state.segments.read().order.last().cloned();
         let start = || {
             let draft = Draft::new(&state, &retired);
-            draft.write(&state, false).and_then(|file| draft.install(&state, file))
+            draft.write(&state, 0).and_then(|file| draft.install(&state, file))
         };
         let active = newest.map_or_else(start, Ok)?;
         let notes: u64 =
@@ -147,6 +150,7 @@ impl Appender {
             checkpoint_bytes: notes + marks,
             segment_bytes: 0,
             slack_percent: options.slack_percent,
+            was_due: false,
             min_limit: options.min_segment_bytes,
             with_headroom: options.essential_bytes.min(capacity / HEADROOM_SHARE),
             frame: Frame::default(),
@@ -187,6 +191,7 @@ impl Appender {
         let live = self.state.segments.read().live_bytes();
         self.segment_bytes = (live / 32).max(self.min_limit).min(MAX_SEGMENT_BYTES);
         let for_essentials = (live / 256).min(MAX_FOR_ESSENTIALS).max(self.min_limit);
+        self.room.drop_spares_beyond(self.most_spares());
         self.room.resize(self.segment_bytes, for_essentials, self.with_headroom);
         self.size_reserve();
     }
@@ -204,8 +209,8 @@ impl Appender {
     }
 
     fn count_garbage(&mut self) {
-        let spare = if self.room.has_spare { self.segment_bytes } else { 0 };
-        self.garbage = budget::garbage_bytes(&self.state) + spare;
+        let spares = self.room.spares as u64 * self.segment_bytes;
+        self.garbage = budget::garbage_bytes(&self.state) + spares;
         self.free_at_count = self.room.free;
     }
 
@@ -283,7 +288,7 @@ impl Appender {
             return Err(CommitError::Full);
         }
         let length = draft.frame.bytes.len() as u64;
-        let file = self.room.spend(claim, length, |in_spare| draft.write(&self.state, in_spare));
+        let file = self.room.spend(claim, length, |spares| draft.write(&self.state, spares));
         let file = file.map_err(|error| {
             // The part that was written would keep its space.
             _ = self.state.directory.files.remove(DRAFT);
@@ -294,7 +299,8 @@ impl Appender {
             self.room.add_checkpoint(length);
         }
         self.active.reuse(std::mem::take(&mut self.spare_entries));
-        (self.room.has_spare, self.rolled, self.obstacle) = (false, true, None);
+        self.room.spares = self.room.spares.saturating_sub(1);
+        (self.rolled, self.obstacle) = (true, None);
         (self.allocated, self.checkpoint_bytes) = (self.active.file.metadata()?.len(), length);
         self.set_limits();
         // A mark that stays behind only notices less.
@@ -329,9 +335,14 @@ impl Appender {
         by_count.max(self.checkpoint_bytes * bytes / self.records_limit())
     }
 
-    /// Whether a retired file of this size would do for the next segment.
+    /// As many as a burst of compaction frees.
+    fn most_spares(&self) -> usize {
+        1 + budget::burst(self.state.segments.read().order.len() + self.room.spares)
+    }
+
+    /// Whether a retired file of this size would do for a new segment.
     pub fn wants_spare(&self, bytes: u64) -> bool {
-        !self.room.has_spare
+        self.room.spares < if self.was_due { self.most_spares() } else { 1 }
             && bytes <= 2 * self.segment_bytes
             && self.room.pressure() == Pressure::None
     }

@@ -8,6 +8,7 @@ use quorate_protocol::formats::ballot::Form;
 
 use super::state::State;
 use super::summary;
+use crate::name::MOST_SPARES;
 
 /// Tiny records need far less than their size, and more garbage would save little work.
 const MAX_UNUSED: f64 = 1.2;
@@ -15,6 +16,10 @@ const MAX_UNUSED: f64 = 1.2;
 /// of sizes.
 const DUE: f64 = 1.36;
 const OVERDUE: f64 = 1.38;
+/// A burst frees one segment in this many, beyond those of a small store.
+const BURST_SHARE: usize = 16;
+const SMALL_STORE_SEGMENTS: usize = 32;
+const LONGEST_BURST: usize = MOST_SPARES - 1;
 /// How many bytes must stay free for each byte of slack.
 const FREE_PER_SLACK: u64 = 3;
 /// On a disk that is nearly full, a segment is worth moving if at most this much of its records is.
@@ -45,8 +50,14 @@ pub fn garbage_bytes(state: &State) -> u64 {
     thick.map(|(garbage, _)| garbage).sum()
 }
 
-/// The pressure from the log's budget alone, on a disk that has `free` bytes.
-pub fn pressure(state: &State, slack_percent: u32, free: u64) -> Pressure {
+/// How many further segments compaction frees, of a log that has this many, once it is due. The records that have
+/// outlived their neighbours then fill segments of their own, which need not move for long.
+pub fn burst(segments: usize) -> usize {
+    (segments.saturating_sub(SMALL_STORE_SEGMENTS) / BURST_SHARE).min(LONGEST_BURST)
+}
+
+/// The pressure from the log's budget alone, on a disk that has `free` bytes. It lasts longer if it `was_due`.
+pub fn pressure(state: &State, slack_percent: u32, free: u64, was_due: bool) -> Pressure {
     let segments = state.segments.read();
     let keys = state.index.keys() as usize;
     let summaries = summary::size(keys, Form::Record) + (keys * super::listing::ROW) as u64;
@@ -59,9 +70,11 @@ pub fn pressure(state: &State, slack_percent: u32, free: u64) -> Pressure {
         segments.order.iter().any(|it| it.form() == Form::Record && it.live_size() > 0);
     let slack_percent = if is_upgrading { 0 } else { slack_percent };
     let slack = (allowed * f64::from(slack_percent) / 100.0).min((free / FREE_PER_SLACK) as f64);
+    let count = segments.order.len();
+    let burst = if was_due { used * burst(count) as f64 / count as f64 } else { 0.0 };
     match (used - slack) / allowed {
         share if share > OVERDUE => Pressure::Overdue,
-        share if share > DUE => Pressure::Due,
+        share if share + burst / allowed > DUE => Pressure::Due,
         _ => Pressure::None,
     }
 }

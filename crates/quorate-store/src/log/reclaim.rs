@@ -1,4 +1,4 @@
-//! Background upkeep: sweeps dropped records, writes summaries, and compacts the emptiest segments
+//! Background upkeep: sweeps dropped records, writes summaries, and compacts the cheapest segments
 //! and all those of the format `log-1` or with no id lists.
 
 use std::collections::BTreeMap;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::storage::Storage;
+use quorate_protocol::storage::{Position, Storage};
 
 use super::appender::{Appender, MAX_IDLE_BUFFER};
 use super::budget::{self, MAX_LIVE_PERCENT_WHEN_LOW, Pressure};
@@ -20,7 +20,7 @@ use super::summary::Entry;
 use super::{Interrupted, Log};
 use crate::CommitError;
 use crate::background::{Background, Pacer};
-use crate::name::SPARE;
+use crate::name::spare;
 
 /// A fuller segment is not worth moving. A checkpoint alone can be an eighth of one.
 const MAX_LIVE_PERCENT: u64 = 80;
@@ -113,11 +113,16 @@ fn next_move(appender: &Appender) -> usize {
 }
 
 fn pressure(state: &State, appender: &Appender) -> Pressure {
-    appender.room.pressure().max(budget::pressure(
-        state,
-        appender.slack_percent,
-        appender.room.free,
-    ))
+    let Appender { room, slack_percent, was_due, .. } = appender;
+    room.pressure().max(budget::pressure(state, *slack_percent, room.free, *was_due))
+}
+
+/// What it costs to free a byte of `segment`. Unless space is short, an old segment's garbage counts for more, since a young one's
+/// still grows by itself. This is the cost-benefit rule of Rosenblum and Ousterhout's LFS.
+fn price(segment: &Segment, feed_end: Position, pressure: Pressure) -> f64 {
+    let (live, age) = (segment.live_bytes(), feed_end.saturating_sub(segment.end()) + 1);
+    let price = live as f64 / segment.length().saturating_sub(live).max(1) as f64;
+    if pressure == Pressure::Due { price / (age as f64).sqrt() } else { price }
 }
 
 /// Whether the records that a segment has dropped should leave the disk at once. Those that were only given to another
@@ -167,7 +172,7 @@ fn has_pieces(segment: &Segment) -> bool {
     segment.is_summarized() || !segment.name.is_log1()
 }
 
-/// The emptiest segment that is worth compacting. The newest is the last resort, and only for
+/// The [cheapest](price) segment that is worth compacting. The newest is the last resort, and only for
 /// dropped records or a disk that is nearly full. One that there is no room to move whole comes after even that,
 /// and is moved in pieces.
 ///
@@ -201,11 +206,12 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
             && segment.live_bytes() * 100 <= segment.length() * MAX_LIVE_PERCENT_WHEN_LOW
     };
     let movable = worthwhile.filter(|segment| fits(segment) || goes_in_pieces(segment));
-    let emptiest = movable.min_by_key(|segment| {
+    let cheapest = movable.min_by_key(|segment| {
         (
             !fits(segment),
             !segment.has_bad_block.load(Acquire),
-            (segment.live_bytes() << 20) / segment.length().max(1),
+            // Floats that are not negative sort as their bits do.
+            price(segment, newest.end(), pressure).to_bits(),
         )
     });
     let gain = match pressure >= Pressure::Low {
@@ -218,7 +224,7 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     let will_do = gain * DROPPED_SHARE >= limit
         && is_due(newest)
         && appender.room.can_move(room_to_move(newest, true, appender));
-    emptiest.filter(|it| fits(it)).or(will_do.then_some(newest)).or(emptiest).cloned()
+    cheapest.filter(|it| fits(it)).or(will_do.then_some(newest)).or(cheapest).cloned()
 }
 
 impl Reclaimer<'_> {
@@ -234,6 +240,7 @@ impl Reclaimer<'_> {
         }
         let mut in_pieces = false;
         let victim = self.log.take_turn(|appender| {
+            appender.was_due = pressure(self.state, appender) >= Pressure::Due;
             let victim = victim(self.state, appender);
             let newest = self.state.segments.read().order.last().map(|newest| newest.name);
             let is_newest = |victim: &Segment| Some(victim.name) == newest;
@@ -427,7 +434,7 @@ impl Reclaimer<'_> {
         })
     }
 
-    /// Keeps a retired segment's file for the next segment to overwrite, if that is of use.
+    /// Keeps a retired segment's file for a new segment to overwrite, if that is of use.
     fn keep_as_spare(&self, retired: Arc<Segment>) -> io::Result<()> {
         let files = &self.state.directory.files;
         let (name, bytes) = (retired.name.to_string(), retired.disk_bytes());
@@ -436,11 +443,13 @@ impl Reclaimer<'_> {
         // So must a file that is kept under another name. One with holes lacks the space that a spare stands for.
         let found = files.stat(&name)?;
         let is_fit = is_fit && found.st_nlink == 1 && found.st_blocks * 512 >= found.st_size;
-        if is_fit && self.log.take_turn(|appender| appender.wants_spare(bytes)) {
-            files.rename(&name, SPARE)?;
-            self.log.take_turn(|appender| appender.room.has_spare = true);
-        }
-        Ok(())
+        self.log.take_turn(|appender| {
+            if is_fit && appender.wants_spare(bytes) {
+                files.rename(&name, &spare(appender.room.spares))?;
+                appender.room.spares += 1;
+            }
+            Ok(())
+        })
     }
 
     /// Removes the files of retired segments. Those that it can't are left for the next call.

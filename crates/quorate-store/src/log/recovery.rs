@@ -26,7 +26,7 @@ use super::state::{Segments, State};
 use super::summary::{Entry, Summary};
 use super::{log1, room};
 use crate::directory::Directory;
-use crate::name::{DRAFT, Name, SPARE};
+use crate::name::{DRAFT, Name, spares};
 
 /// Each loading thread holds one segment's summary in three forms, of up to 16 MB each, or rarely its frames.
 /// Beyond a few, a store gets a thread for so many keys, whose index takes ten times that.
@@ -37,8 +37,8 @@ const THREADS_PER_CORE: usize = 2;
 
 /// Also returns the retired segments whose files are still there.
 pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
-    for leftover in [SPARE, DRAFT] {
-        _ = directory.files.remove(leftover);
+    for leftover in spares().chain([DRAFT.into()]) {
+        _ = directory.files.remove(&leftover);
     }
     // Places follow the log's order for now, so of two locations the greater is the newer.
     let mut order = Vec::new();

@@ -20,7 +20,7 @@ use rustix::io::{Errno, retry_on_intr};
 
 use super::budget::Pressure;
 use crate::directory::Directory;
-use crate::name::{RESERVE, SHORT_RESERVE, SPARE};
+use crate::name::{RESERVE, SHORT_RESERVE, spare};
 
 const PAGE: u64 = 4096;
 /// The reserve grows by this much at a time, since Btrfs frees no part of an extent before all of it.
@@ -96,7 +96,8 @@ pub struct Room {
     pub free: u64,
     /// Something has found no space since compaction last made some.
     pub has_refused: bool,
-    pub has_spare: bool,
+    /// How many files of retired segments wait to be overwritten.
+    pub spares: usize,
     /// A segment could not be moved in pieces, since compaction last freed one.
     pub have_pieces_failed: bool,
 }
@@ -119,7 +120,7 @@ impl Room {
             pledged: 0,
             free: 0,
             has_refused: false,
-            has_spare: false,
+            spares: 0,
             have_pieces_failed: false,
         }
     }
@@ -271,7 +272,7 @@ impl Room {
 
     /// Whether ordinary commits have no room, as of the last [`Room::survey`].
     pub fn is_full(&self) -> bool {
-        self.is_short() || (self.free < self.margin() && !self.has_spare)
+        self.is_short() || (self.free < self.margin() && self.spares == 0)
     }
 
     /// How much of the reserve essential commits may take now, and when it is whole.
@@ -293,12 +294,12 @@ impl Room {
     }
 
     /// Refills the reserve if it can, and learns how much else is free. The last free space is for commits, so
-    /// the spare then makes way, and compaction pays for what it has moved from its own part.
+    /// the spares then make way, and compaction pays for what it has moved from its own part.
     pub fn survey(&mut self) {
         _ = self.refill();
         self.measure();
         if self.is_low() {
-            self.drop_spare();
+            self.drop_spares_beyond(0);
             let kept = self.floor(Claim::Ordinary).max(self.with_headroom).next_multiple_of(PAGE);
             if self.held > kept {
                 _ = self.shrink_to(kept);
@@ -331,7 +332,7 @@ impl Room {
             return Ok(());
         }
         let mut grown = self.grow_to(wanted);
-        if grown.is_err() && self.drop_spare() {
+        if grown.is_err() && self.drop_spares_beyond(0) {
             grown = self.grow_to(wanted);
         }
         if grown.is_err() {
@@ -368,10 +369,13 @@ impl Room {
         Ok(())
     }
 
-    fn drop_spare(&mut self) -> bool {
-        let is_dropped = self.has_spare && self.directory.files.remove(SPARE).is_ok();
-        self.has_spare &= !is_dropped;
-        is_dropped
+    /// Returns whether it has dropped any.
+    pub fn drop_spares_beyond(&mut self, kept: usize) -> bool {
+        let before = self.spares;
+        while self.spares > kept && self.directory.files.remove(&spare(self.spares - 1)).is_ok() {
+            self.spares -= 1;
+        }
+        self.spares < before
     }
 
     /// Fails if the reserve is too short for `claim`, and can't be refilled.
@@ -385,22 +389,22 @@ impl Room {
         }
     }
 
-    /// Runs `work`, which needs about `bytes` and is told whether there is a spare. While it finds
-    /// no space, the spare makes way, and then as much of the reserve as `claim` may take.
+    /// Runs `work`, which needs about `bytes` and is told how many spares there are. While it finds
+    /// no space, the spares make way, and then as much of the reserve as `claim` may take.
     pub fn spend<T>(
         &mut self,
         claim: Claim,
         bytes: u64,
-        mut work: impl FnMut(bool) -> io::Result<T>,
+        mut work: impl FnMut(usize) -> io::Result<T>,
     ) -> io::Result<T> {
         let mut step = bytes.max(PAGE);
         loop {
-            let error = match work(self.has_spare) {
+            let error = match work(self.spares) {
                 Err(error) if is_no_space(&error) => error,
                 result => return result,
             };
             self.has_refused = true;
-            if self.drop_spare() {
+            if self.drop_spares_beyond(0) {
                 continue;
             }
             let floor = self.floor(claim);

@@ -403,3 +403,41 @@ fn long_notes_do_not_keep_compaction_busy() {
     }
     assert_eq!(store.reader.feed_end(), (1 << 18) + 2, "records were moved");
 }
+
+#[test]
+fn a_burst_of_compaction_keeps_its_files_for_new_segments_until_the_disk_fills_or_the_store_opens()
+{
+    const KEYS: u64 = 8192;
+    on_a_small_disk("size=128m", |disk| {
+        let dir = disk.join("store");
+        let roomy = Options { min_segment_bytes: 64 << 10, slack_percent: 200, ..options() };
+        let mut store = quorate_store::open(&dir, roomy.clone()).unwrap();
+        let (mut model, author) = (Model::default(), Author::default());
+        let spares = || {
+            let names = fs::read_dir(&dir).unwrap().flatten().map(|file| file.file_name());
+            names.filter(|name| name.to_string_lossy().starts_with("segment.spare")).count()
+        };
+        let mut overwrite_until_a_burst = |store: &mut Opened| {
+            eventually(|| {
+                for _ in 0..4 {
+                    let keys = rand::seq::index::sample(&mut rand::rng(), KEYS as usize, 64);
+                    model.commit(store, &writes(&author, keys.iter().map(|n| n as u64), 344));
+                }
+                spares() > 2
+            });
+            model.check(&store.reader);
+        };
+        overwrite_until_a_burst(&mut store);
+        drop(store);
+        let mut store = quorate_store::open(&dir, Options { slack_percent: 900, ..roomy }).unwrap();
+        assert!(!store.damaged && spares() <= 1);
+        drop(store);
+
+        store = quorate_store::open(&dir, roomy).unwrap();
+        overwrite_until_a_burst(&mut store);
+        _ = fs::write(disk.join("another's"), vec![1; 128 << 20]);
+        let free = || statvfs(disk).map(|it| it.f_bavail * it.f_frsize).unwrap();
+        eventually(|| spares() == 0 || free() > 1 << 20);
+        model.check(&store.reader);
+    });
+}
