@@ -16,7 +16,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Deadlines need no trusted clock | [expiry](expiry.md) |
 | The operator signs one map, and clients talk to each group directly | [placement](placement.md), [routing](routing.md), [many-groups](many-groups.md), [dialling](dialling.md), [copies-of-a-server](copies-of-a-server.md) |
 | One flow controller paces each group's batches | [flow-control](flow-control.md), [pacing](pacing.md), [queue-or-route](queue-or-route.md), [flow-on-separate-machines](flow-on-separate-machines.md), [large-values](large-values.md), [many-sessions](many-sessions.md), [event-loop](event-loop.md) |
-| The store is a log with an index in memory | [storage-engine](storage-engine.md), [store-for-ballots](store-for-ballots.md), [store-format](store-format.md), [compaction](compaction.md), [restart](restart.md), [cold-reads](cold-reads.md), [mending-blocks](mending-blocks.md), [wrong-directory](wrong-directory.md) |
+| The store is a log with an index in memory | [storage-engine](storage-engine.md), [store-for-ballots](store-for-ballots.md), [store-format](store-format.md), [compaction](compaction.md), [bursts](bursts.md), [restart](restart.md), [cold-reads](cold-reads.md), [mending-blocks](mending-blocks.md), [wrong-directory](wrong-directory.md) |
 | Namespaces have quotas and shares | [quotas](quotas.md), [full-disks](full-disks.md), [full-memory](full-memory.md), [sharing-a-replica](sharing-a-replica.md), [sharing-connections](sharing-connections.md) |
 | Writers that send together share a commit | [gathering](gathering.md) |
 | A busy process keeps its freed memory, and TLS records are not copied | [allocator](allocator.md), [records](records.md) |

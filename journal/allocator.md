@@ -34,3 +34,10 @@ Some of the misses have only moved to the code that first writes a block. Progra
 ## What is left
 
 A page that a process touches for the first time costs far more in a virtual machine whose host has yet to back it: 5 ms for a huge page, against 76 µs. That is paid once for each page of the heap, and once for each page that a growing log adds to the page cache.
+
+Two other settings were tried on whole clusters, with both sides at once. Neither is in.
+
+| Setting | Operations a CPU-second, with over without | Why not |
+|---|---|---|
+| The program's code on huge pages, which needs only `-z max-page-size=0x200000` on this kernel's ext4 | A light wallet 0.91 to 1.00 in four runs. Saturated loads 1.00 to 1.08 in four | Within the noise |
+| `SCHED_BATCH`, so that a woken thread preempts none | 1.06 and 1.05 | It helps only where processes share cores, and a loop would wait behind any busy thread |

@@ -29,3 +29,15 @@ Busy clients sign on [one timetable](pacing.md), so their batches arrive togethe
 One caller that takes turns between two gateways looks like two writers, and would wait in vain. Each such wait doubles the evidence that the next needs, so under 0.3% of its calls wait.
 
 A lookup is held for a commit only if that is due within its patience, so gathering adds nothing to a get.
+
+## Result
+
+Each pair ran at once on four crowded cores, at f = 1, with paced gateways. The other side had `commit_interval_us = 0`.
+
+| Load | The replicas' µs a call, without | With |
+|---|---|---|
+| Wallet mix, 6,000 a second, two gateways | 105, 102 | 98, 90 |
+| The same at 5,000, eight gateways | 125, 117 | 113, 110 |
+| 150 payments a second, four gateways | 2,983 | 3,063 |
+
+The cores were full, so batches were late and often shared a commit by themselves. That understates what gathering saves on a server with cores to spare, and hides its delay.
