@@ -251,7 +251,10 @@ impl Homes {
         loop {
             ticks.tick().await;
             let cpu_time = self.settings.client().cpu_time();
-            let (State { hot, sharer, .. }, now) = (&mut *self.state(), Instant::now());
+            let map = self.settings.clients.borrow().newest_map();
+            let (State { hot, sharer, routes, .. }, now) = (&mut *self.state(), Instant::now());
+            // Gateways that went by different maps would contend for the keys that have moved.
+            routes.iter_mut().for_each(|routes| routes.map = map.clone());
             sharer.beat(now);
             if sharer.is_review_due(now) {
                 sharer.review(now, cpu_time, hot.busiest());
