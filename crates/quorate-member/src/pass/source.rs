@@ -15,6 +15,10 @@ use quorate_protocol::wire::Cursor;
 
 /// A voter slows a peer's listings after so many in a row have shed a hint, or so many full lookups were in vain.
 const WASTED_LISTINGS: usize = 32;
+/// A peer *churns* while more of its incarnations are remembered than this, which is as many as a rebuild takes.
+const CHURN: u64 = 4;
+/// One is forgotten in this many of the longest pauses.
+const CHURN_PAUSES: u64 = 8;
 const WASTED_LOOKUPS: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +63,8 @@ pub(super) struct Source {
     wasted_hints: usize,
     /// No listing of it begins before this, unless a merge needs one.
     pub(super) rests_until: Micros,
+    /// Its incarnations since the last tick, and when all earlier ones will have been forgotten.
+    churn: (u64, Micros),
     /// The highest watermark that it has shown.
     pub(super) claim: Ballot,
     pub(super) endorsement: Option<Signed<Endorsement>>,
@@ -88,8 +94,19 @@ impl Source {
         }
     }
 
+    pub(super) fn note_churn(&mut self, now: Micros, settings: &Settings) {
+        let ((new, forgotten_at), each) = (self.churn, CHURN_PAUSES * settings.longest_pause);
+        self.churn = (0, (forgotten_at.max(now) + new * each).min(now + 2 * CHURN * each));
+    }
+
+    /// Until when it is listed only if the watermark needs it. Each of its merges gives all its followers more to list.
+    pub(super) fn churns_until(&self, settings: &Settings) -> Micros {
+        self.churn.1.saturating_sub(CHURN * CHURN_PAUSES * settings.longest_pause)
+    }
+
     /// The peer has a new incarnation. Its cursor names its process, and so ends only with that.
     pub(super) fn supersede(&mut self) {
+        self.churn.0 += 1;
         self.session.close();
         self.session.next_receipt = None;
         (self.claim, self.endorsement, self.evidence) = (Ballot::ZERO, None, Evidence::default());
@@ -102,6 +119,7 @@ impl Source {
             session,
             wasted_hints: 0,
             rests_until: 0,
+            churn: (0, 0),
             claim: Ballot::ZERO,
             endorsement: None,
             evidence,

@@ -116,6 +116,7 @@ impl Pass {
         let (view, faults) = (cx.view, cx.view.faults());
         for member in 0..view.size() {
             self.take_evidence(cx, member);
+            self.sources[member].note_churn(cx.now, &view.settings);
             if !self.books.is_merging() {
                 self.sources[member].rest_if_wasteful(cx.now, &view.settings, view.seed);
             }

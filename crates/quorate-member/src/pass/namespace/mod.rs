@@ -292,9 +292,11 @@ impl Pass {
     }
 
     pub(super) fn listing_due(&self, view: &View, member: usize) -> Option<Micros> {
-        let Source { session, rests_until, .. } = &self.sources[member];
-        let due = session.listing_due(self.books.is_merging(), &view.settings)?;
-        Some(if self.books.is_merging() { due } else { due.max(*rests_until) })
+        let (source, settings) = (&self.sources[member], &view.settings);
+        let due = source.session.listing_due(self.books.is_merging(), settings)?;
+        let needed_at =
+            source.churns_until(settings).min(self.moved_at + settings.longest_pause / 4);
+        Some(if self.books.is_merging() { due } else { due.max(source.rests_until).max(needed_at) })
     }
 
     /// Whether the member's answers could count in a lookup.

@@ -83,6 +83,24 @@ fn a_new_incarnation_of_either_side_lists_nothing_twice() {
     assert_eq!((listed_from(&mut bench, 2), bench.member.votes()), (CURSOR, true));
 }
 
+#[test]
+fn a_peer_that_keeps_taking_incarnations_is_listed_only_when_the_watermark_needs_it() {
+    let is_listing = |it: &Request| matches!(it, Request::Pull { list, .. } if list.iter().any(|it| it.namespace == NAMESPACE));
+    let mut bench = Bench::with(0, Settings { longest_pause: 16 * SECOND, ..quick() });
+    for number in 2..12 {
+        bench.peer(1).requests.clear();
+        bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(1), number)]));
+        bench.seal(PEERS, 10 * u64::from(number));
+        bench.run();
+        assert_eq!(bench.watermark(), ballot(10 * u64::from(number)));
+        let is_listed = bench.peer(1).requests.iter().any(is_listing);
+        assert!(if is_listed { number < 8 } else { number > 5 }, "{number}");
+    }
+    bench.seal([1, 2], 200);
+    bench.run_for(5 * SECOND);
+    assert_eq!(bench.watermark(), ballot(200));
+}
+
 /// The member begins a merge, whose first pages repeat these peers' receipts of a write.
 fn replaying<const N: usize>(holders: [usize; N], edit: impl Fn(&mut Puppet)) -> Bench {
     let mut bench = Bench::new();
