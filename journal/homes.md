@@ -69,6 +69,21 @@ A merchant's attempt has 255 payments and takes 170 ms, of which the network is 
 The longest pause of one merchant's payments was measured on those four busy cores, with all the fixes above and eight gateways. It was 191, 223 and 1,111 ms after the home was killed, and 480, 591 and 622 ms after it was frozen.
 With 64 gateways and without the last fix it was 310 and 665 ms. No payment was lost or doubled, and only the killed gateway's own callers had unknown outcomes.
 
+## Shares
+
+A home once took all of its groups' hot keys, whatever its state. It now tells its origins its *share* of them, and routes its own writes by the same word.
+
+| State | Share | Before |
+|---|---|---|
+| Stopping | None, and it finishes the writes that it has | Its links ended at once, and each origin had to resolve its writes |
+| Back from a pause | None, for as long again and 2 s more | It contended with the next home while it worked off its queue, and then took the keys back |
+| Its client's thread is over three quarters busy | A quarter less each half second, but it keeps its busiest key | One core bounded all hot keys |
+
+A busy home keeps its keys while many transactions have hot keys of two homes, since those would only take turns. That shedding is tested against a model, but was not measured: no gateway got three quarters of a core on the shared machine.
+
+An origin leaves a silent home after three ticks, each a 32nd of the timeout, and twice the longest that it has lately waited, up to eight. A fixed three would have moved homes on every busy machine.
+Gateways took up a new map only when they next read the roster, so for up to 0.5 s they chose different homes after a group was added. They now do so within a tick.
+
 ## What is not covered
 
 The simulator has no gateways, so consent runs only in `tests/transactions/consent.rs`, against scripted homes in `forward/tests/errands.rs`, and on real processes that are killed and frozen. No test cuts the network between gateways, or has homes in several groups.
