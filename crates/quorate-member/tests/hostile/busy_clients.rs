@@ -141,3 +141,31 @@ fn an_update_that_joins_a_call_sees_a_write_from_after_its_prepare() {
         assert_eq!(paced.0.finish(12).unwrap().found.unwrap(), b"rival", "after {steps} steps");
     }
 }
+
+#[test]
+fn prepares_wait_in_their_column_for_a_late_member_that_a_liar_has_beaten() {
+    let mut wired = warmed();
+    let (mut held, mut steps) = (Vec::new(), 0);
+    wired.tamper = Box::new(move |member, replies| {
+        for reply in replies.iter_mut() {
+            if let (Reply::Found { found, .. }, 0) = (reply, member) {
+                found.fingerprints.fill(Fingerprint([1; 24]));
+            }
+        }
+        if member == 3 {
+            held.append(replies);
+            steps += usize::from(!held.is_empty());
+            if steps > 4 {
+                replies.append(&mut held);
+            }
+        }
+    });
+    wired.is_lost = |_, request| matches!(request, Request::Ask(..));
+    let now = wired.group.clock();
+    for key in 0..1000 {
+        wired.client.submit(now, key as u64, id(key), Operation::put(vec![]), now.steady + SECOND);
+    }
+    wired.run(SECOND / 2);
+    assert_eq!(wired.last_lost, None);
+    assert!((0..1000).all(|key| wired.finish(key).is_ok()));
+}

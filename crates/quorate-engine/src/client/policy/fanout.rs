@@ -8,8 +8,11 @@ use crate::client::context::Context;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::time::{MILLISECOND, Micros};
 
-/// A key that goes on alone costs about as much as asking the other members about this many.
-const KEYS_PER_DISAGREEMENT: usize = 64;
+/// A second look at a key costs about as much as asking the other members about this many. A prepare that splits
+/// the members has mostly met a rival, and would go on alone anyway.
+const KEYS_PER_DISAGREEMENT: usize = 8;
+/// About the time that the client and the members spend on a prepare that goes on alone.
+const COST_OF_LEAVING: Micros = 100;
 /// After a lookup that needed every member, all are asked for this many times the usual wait. A liar
 /// can then add a round to only a small share of the lookups.
 const WAITS_OF_CAUTION: Micros = 8;
@@ -52,6 +55,14 @@ impl Fanout {
 /// Whether so many disagreements among `keys` cost more than asking every member would.
 pub(crate) fn is_too_split(disagreements: usize, keys: usize) -> bool {
     disagreements > usize::from(keys >= FEWEST_TO_JUDGE) + keys / KEYS_PER_DISAGREEMENT
+}
+
+/// How much longer a lookup of prepares waits for any member at all, if so many of its `keys` are `open`.
+///
+/// If liars have helped to make its quorum, a late honest member settles them all. Alone, they would wait for it too.
+pub(crate) fn patience(open: usize, keys: usize) -> Option<Micros> {
+    (open >= FEWEST_TO_JUDGE && is_too_split(open, keys))
+        .then_some(open as Micros * COST_OF_LEAVING)
 }
 
 /// Whether a member that differs from the others on so many of `keys` is of no use among the best.

@@ -17,7 +17,7 @@ use super::round::Round;
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::links::ShownBounds;
-use crate::client::policy::fanout::{is_dissenter, is_too_split};
+use crate::client::policy::fanout::{is_dissenter, is_too_split, patience};
 use crate::client::policy::inflow::{Inflow, LARGE_VALUE};
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
@@ -79,6 +79,8 @@ pub(crate) struct Lookup {
     best: SmallVec<[usize; 10]>,
     /// Whether only those have been asked.
     is_narrow: bool,
+    /// Whether it has had to ask the others after all. It then waits even for those that are not trusted.
+    is_widened: bool,
     sent: Now,
     /// When to do without the last members. Set once a quorum has answered.
     give_up_at: Option<Micros>,
@@ -137,6 +139,7 @@ impl Lookup {
             columns: (0..size).map(|_| None).collect(),
             best,
             is_narrow,
+            is_widened: false,
             sent: cx.now,
             valued,
             give_up_at: None,
@@ -293,6 +296,7 @@ impl Lookup {
             group.links[place].score.failed_values(1, 1, group.ranking.slack);
         }
         if std::mem::take(&mut self.is_narrow) {
+            self.is_widened = true;
             self.give_up_at = failed.is_empty().then_some(now + group.ranking.hedge());
         }
         self.best.clear();
@@ -367,10 +371,16 @@ impl Lookup {
         let now = cx.now.steady;
         let ranking = &cx.group(round.group).ranking;
         let (slack, due) = (ranking.slack, now.max(self.sent.steady + ranking.latency));
-        let give_up_at = *self.give_up_at.get_or_insert(due + slack);
+        let patience = self.patience();
+        let give_up_at = *self.give_up_at.get_or_insert(due + slack) + patience.unwrap_or(0);
         let deferred_until = give_up_at + 2 * ranking.deferral;
         let is_awaited = |place: &usize| now < give_up_at && round.members[*place].outstanding > 0;
-        let awaited = ranking.trusted().iter().copied().filter(is_awaited).collect();
+        let awaits_all = self.is_widened || patience.is_some();
+        let awaited = if awaits_all { &ranking.places } else { ranking.trusted() }
+            .iter()
+            .copied()
+            .filter(is_awaited)
+            .collect();
         round.wake = if now < give_up_at { give_up_at } else { deferred_until };
         let faults = cx.faults();
         let senders = self.inflow.senders((self.sent.steady, now), cx.group(round.group), faults);
@@ -440,6 +450,17 @@ impl Lookup {
         if follow_ups.is_none() {
             self.open.retain(|&number| !self.readers[usize::from(number)].is_empty());
         }
-        if self.open_count == 0 { Progress::Finished } else { Progress::Waiting }
+        if self.open_count == 0 {
+            return Progress::Finished;
+        }
+        if self.patience() < patience {
+            self.follow_ups = None;
+            return self.advance(cx, round, false);
+        }
+        Progress::Waiting
+    }
+
+    fn patience(&self) -> Option<Micros> {
+        patience(self.open_count, self.asked.len()).filter(|_| self.is_of_prepares())
     }
 }
