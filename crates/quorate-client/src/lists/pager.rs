@@ -18,7 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::fetch::fetch;
 use super::plan::{Changed, Plan, Records};
-use super::turns::{Crowd, Wait};
+use super::turns::{Crowd, MOST_TAKEN, Wait};
 use super::{Record, check_head, lock, slots};
 use crate::{
     Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason, Running,
@@ -139,6 +139,17 @@ impl Pager {
             (None, Some(crowd)) => self.join(crowd),
             (None, None) => {}
         }
+    }
+
+    /// Takes the spills that earlier transactions have planned for these keys.
+    fn adopt_spills<'a>(&self, names: impl Iterator<Item = &'a [u8]>) {
+        let (Shared { client, plan, .. }, mut turns) =
+            (&*self.0, lock(&self.0.client.lists().turns));
+        let planned = Vec::from_iter(
+            names.filter_map(|name| Some((name, turns.take_planned(name)?))).take(MOST_TAKEN),
+        );
+        drop(turns);
+        planned.into_iter().for_each(|(name, intention)| lock(plan).adopt(client, name, intention));
     }
 
     fn join(&self, crowd: Crowd) {
@@ -343,7 +354,9 @@ impl Pager {
         keys: Arc<[Declared]>,
         (function, withdraws): (impl DeclaredFn<T> + Send, fn(&T) -> bool),
     ) -> Running<Option<Committed<T>>> {
-        self.arrive(keys.iter().filter(|key| key.may_write).map(|key| &*key.name));
+        let names = keys.iter().filter(|key| key.may_write).map(|key| &*key.name);
+        self.adopt_spills(names.clone().filter(|_| keys.len() < MAX_TRANSACTION_KEYS / 2));
+        self.arrive(names);
         let call = Arc::new(Call { keys, function: function.into(), withdraws });
         let (mut running, commitment) = (!self.has_put_off())
             .then(|| self.start((bytes, consent.clone()), call.clone()))

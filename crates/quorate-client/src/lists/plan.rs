@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorate_commands::{Anchor, Edition, List, PageId, Pages};
+use quorate_commands::{Anchor, Edition, List, Pages};
 use quorate_protocol::time::Now;
 
-use super::turns::{MOST_TAKEN, Turn, Wait};
+use super::turns::{Intention, MOST_TAKEN, Turn, Wait};
 use super::{Record, hidden, lock};
 use crate::collections::reason_of;
 use crate::{Client, Content, Kind, MAX_TRANSACTION_BYTES, Reason};
@@ -48,19 +48,6 @@ pub(super) struct Plan {
     pub(super) is_interactive: bool,
     /// Whether it would be no transaction, but for its spill.
     pub(super) is_update: bool,
-}
-
-#[derive(Default)]
-struct Intention {
-    /// Absent until a free one has been found.
-    slot: Option<u32>,
-    /// The pages to write, whatever slot they name.
-    pages: Vec<PageId>,
-    bytes: usize,
-    seed: u64,
-    tries: usize,
-    /// Whether it is a copy that can't share its pages.
-    is_detached: bool,
 }
 
 /// `None` if the run does not have it. One that is damaged has lost track of its pages, which then stay.
@@ -104,8 +91,20 @@ impl Plan {
         self.turns.extend(Turn::take(client, name, (!self.is_interactive, is_admitted)));
     }
 
+    /// Takes a spill that another call has left, unless a third is spilling that key.
+    pub(super) fn adopt(&mut self, client: &Client, name: &[u8], intention: Intention) {
+        if let Some(turn) = Turn::take(client, name, (true, true)) {
+            self.turns.push(turn);
+            self.intentions.insert(name.into(), intention);
+        }
+    }
+
     pub(super) fn has_turn(&self) -> bool {
         !self.turns.is_empty()
+    }
+
+    fn has_turn_of(&self, name: &[u8]) -> bool {
+        self.turns.iter().any(|turn| turn.name == name)
     }
 
     pub(super) fn has_priority(&self) -> bool {
@@ -116,7 +115,7 @@ impl Plan {
     pub(super) fn is_its_turn(&self, client: &Client, name: &[u8], bytes: usize) -> bool {
         bytes > URGENT
             || self.intentions.contains_key(name)
-            || self.turns.iter().any(|turn| turn.name == name)
+            || self.has_turn_of(name)
             || self.intentions.len() < MOST_TAKEN
                 && lock(&client.lists().turns).is_free(name, bytes, self.is_update)
     }
@@ -152,7 +151,24 @@ impl Plan {
             let list = (is_new_owner || may_spill).then(open).flatten();
             let Some(list) = list.filter(|list| is_new_owner || list.is_due()) else { continue };
             let is_new = !self.intentions.contains_key(key.name);
-            if is_new && !has_slack && !is_urgent && !is_new_owner {
+            let new = || Intention { seed: rand::random(), ..Intention::default() };
+            let recovered = client.eras().and_then(|it| it.last_recovery()).unwrap_or_default();
+            let now = Edition { recovered, time: Now::read().wall };
+            let plan = || {
+                let (mut intention, list, pages) = (new(), (key.name, list.clone()), Pages::new(0));
+                intention
+                    .carry_out(list, (false, false), (&pages, now), &mut Records::new())
+                    .ok()?;
+                (intention.slot.is_some() && !intention.pages.is_empty()).then_some(intention)
+            };
+            let may_leave =
+                is_new && !is_urgent && !is_new_owner && !self.is_update && !self.is_interactive;
+            if may_leave
+                && !self.has_turn_of(key.name)
+                && lock(&client.lists().turns).leave(key.name, plan)
+            {
+                continue;
+            } else if is_new && !has_slack && !is_urgent && !is_new_owner {
                 lock(&client.lists().turns).want(key.name);
                 continue;
             } else if is_new || is_urgent {
@@ -165,13 +181,10 @@ impl Plan {
                     return Ok(false);
                 }
             }
-            let new = || Intention { seed: rand::random(), ..Intention::default() };
             let intention = self.intentions.entry(key.name.into()).or_insert_with(new);
             if !has_slack {
                 intention.tries = TRIES;
             }
-            let recovered = client.eras().and_then(|it| it.last_recovery()).unwrap_or_default();
-            let now = Edition { recovered, time: Now::read().wall };
             match intention.carry_out(
                 (key.name, list),
                 (is_new_owner, is_urgent),

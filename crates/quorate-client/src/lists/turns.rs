@@ -7,7 +7,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use futures_channel::oneshot;
-use quorate_protocol::time::{Micros, Now};
+use quorate_commands::PageId;
+use quorate_protocol::time::{Micros, Now, SECOND};
 use tokio::sync::Semaphore;
 
 use super::lock;
@@ -19,6 +20,8 @@ const REST: (Micros, usize) = (8, 32 << 10);
 /// Callers pace their writes as updates, so only this many at once become transactions by choice. A transaction
 /// spills only as many lists by choice, since its keys are limited.
 pub(super) const MOST_TAKEN: usize = 64;
+/// A list is busy for this long after a spill.
+const BUSY: Micros = 2 * SECOND;
 /// How many calls of a crowd run at once.
 const SEATS: usize = 512;
 
@@ -35,6 +38,23 @@ pub(super) struct Turns {
 struct Key {
     state: State,
     crowd: Weak<Semaphore>,
+    busy_until: Micros,
+    /// The spill that the next call is to make.
+    planned: Option<Intention>,
+}
+
+/// What a call means to do with one list.
+#[derive(Default)]
+pub(super) struct Intention {
+    /// Absent until a free one has been found.
+    pub(super) slot: Option<u32>,
+    /// The pages to write, whatever slot they name.
+    pub(super) pages: Vec<PageId>,
+    pub(super) bytes: usize,
+    pub(super) seed: u64,
+    pub(super) tries: usize,
+    /// Whether it is a copy that can't share its pages.
+    pub(super) is_detached: bool,
 }
 
 #[derive(Default)]
@@ -72,6 +92,20 @@ impl Turns {
         }
     }
 
+    /// Leaves a busy list's spill to the next call, which then has its keys from the start. Returns false if the
+    /// list is not busy, or `plan` gives nothing.
+    pub(super) fn leave(&mut self, name: &[u8], plan: impl FnOnce() -> Option<Intention>) -> bool {
+        let is_busy = |key: &&mut Key| Now::read().steady < key.busy_until;
+        let Some(key) = self.keys.get_mut(name).filter(is_busy) else { return false };
+        key.planned = key.planned.take().or_else(plan);
+        key.planned.is_some()
+    }
+
+    /// Takes the spill that has been left.
+    pub(super) fn take_planned(&mut self, name: &[u8]) -> Option<Intention> {
+        self.keys.get_mut(name)?.planned.take()
+    }
+
     pub(super) fn is_wanted(&self, name: &[u8]) -> bool {
         self.taken < MOST_TAKEN
             && self.keys.get(name).is_some_and(|key| matches!(key.state, State::Wanted))
@@ -83,7 +117,8 @@ impl Turns {
 
     /// `None` unless a spill is under way that can be waited for.
     pub(super) fn wait(&mut self, name: &[u8]) -> Option<Wait> {
-        let Key { state: State::Taken(Some(waiters)), crowd: kept } = self.keys.get_mut(name)?
+        let Key { state: State::Taken(Some(waiters)), crowd: kept, .. } =
+            self.keys.get_mut(name)?
         else {
             return None;
         };
@@ -110,7 +145,7 @@ impl Turns {
             self.keys.retain(|_, key| match key.state {
                 State::Taken(_) => true,
                 State::RestsUntil(until) if now < until => true,
-                _ => key.crowd.strong_count() > 0,
+                _ => key.crowd.strong_count() > 0 || now < key.busy_until,
             });
             self.keys.reserve(self.keys.len());
         }
@@ -146,7 +181,9 @@ impl Drop for Turn {
     fn drop(&mut self) {
         let (now, mut turns) = (Now::read().steady, lock(&self.client.lists().turns));
         turns.taken -= usize::from(!self.is_admitted);
-        turns.key(&self.name).state = State::RestsUntil(now + REST.0 * (now - self.began));
+        let key = turns.key(&self.name);
+        (key.state, key.busy_until) =
+            (State::RestsUntil(now + REST.0 * (now - self.began)), now + BUSY);
     }
 }
 

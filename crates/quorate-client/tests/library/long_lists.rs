@@ -1,7 +1,8 @@
 //! Lists that have pages, on a real cluster.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
@@ -343,4 +344,35 @@ fn transactions_keep_a_head_small_although_updates_would_rest() {
         assert!(number < 20 || head.len() < 1200, "{} bytes at line {number}", head.len());
     }
     assert_eq!(run(client, list.range(0, -1)), lines(0..200));
+}
+
+#[test]
+fn a_busy_lists_spill_is_left_to_the_next_transaction_which_runs_once() {
+    let cluster = TestCluster::start(1);
+    let (client, runs) = (&cluster.client(), Arc::new(AtomicUsize::new(0)));
+    let key = |name: &str| Declared { name: name.into(), may_write: true, required: None };
+    client.put_whole("k", Data::List(lines(0..100)).encode().unwrap()).wait().unwrap();
+    let push = |number: usize| {
+        let runs = runs.clone();
+        let push = move |own: &mut [Option<Content>]| {
+            runs.fetch_add(1, SeqCst);
+            let mut held =
+                quorate_commands::List::open(own[0].take().unwrap().bytes.into()).unwrap();
+            held.append(&Vec::from_iter(lines(number..number + 20).into_iter().map(Into::into)));
+            own[0] = Some(Content {
+                kind: Kind::List,
+                deadline: None,
+                bytes: held.encode().unwrap().into(),
+            });
+            std::task::Poll::Ready(())
+        };
+        let keys = [key("k"), key("other")];
+        Pager::new(client).transact((usize::MAX, None), keys, move |_, own, _, _, _| push(own))
+    };
+    // Each push fills a page, so each would run twice.
+    (100..1100).step_by(20).for_each(|number| _ = push(number).wait().unwrap());
+    assert!(runs.load(SeqCst) < 75, "50 pushes ran {runs:?} times");
+    let head = client.get_content("k").wait().unwrap().unwrap().bytes.len();
+    assert!(head < 6144, "{head} bytes are more than three pushes and a page");
+    assert_eq!(run(client, List::new("k").range(0, -1)), lines(0..1100));
 }

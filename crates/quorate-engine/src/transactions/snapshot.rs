@@ -6,6 +6,7 @@
 use super::seen::{Seen, Source};
 use super::status::Copies;
 use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
 
 /// What a client knew before it sent a read pass.
@@ -37,11 +38,16 @@ impl Outset {
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
     last: Vec<Seen>,
-    /// The index of the last read pass's fresh answer, if it had just one.
-    lone_fresh: Option<usize>,
+    /// The indexes of the last read pass's fresh answers.
+    fresh: Vec<usize>,
 }
 
 impl Snapshot {
+    /// The keys whose last answers were fresh.
+    pub fn changed(&self) -> impl Iterator<Item = Id> {
+        self.fresh.iter().map(|&index| self.last[index].key)
+    }
+
     /// Its last read pass.
     pub fn into_last(self) -> Vec<Seen> {
         self.last
@@ -61,10 +67,10 @@ impl Snapshot {
         }
         // The others held throughout the last read pass, so they held when its one fresh key was read.
         let others_held = |lone| (0..found.len()).all(|index| index == lone || is_unchanged(index));
-        if self.lone_fresh.is_some_and(others_held) {
+        if matches!(self.fresh[..], [lone] if others_held(lone)) {
             return Some(std::mem::take(self).last);
         }
-        *self = Self { last: found, lone_fresh: (fresh.len() == 1).then_some(fresh[0]) };
+        *self = Self { last: found, fresh };
         None
     }
 }

@@ -136,3 +136,34 @@ fn what_transactions_have_written_outlasts_their_other_groups_status_records() {
     }
     assert_eq!(found(&mut world, names), 64);
 }
+
+#[test]
+fn each_of_many_busy_clients_finds_status_records_of_its_own() {
+    let mut world = World::new();
+    world.layout.groups.extend((1..6).map(|group| (group, Vec::new())));
+    world.layout.slots = (0..SLOTS).map(|slot| (slot % 16 % 6) as _).collect();
+    // A key's first character decides its group.
+    let initial = |group: usize| ['#', '0', 'A', 'P', 'a', 'p'][group % 6];
+    world.round_trip = 10 * MILLISECOND;
+    let clients = Vec::from_iter((0..64).map(|_| world.client(true, PATIENCE)));
+    let mut prompt = 0;
+    for turn in 0..120 {
+        // The second of a client's calls begins while the first writes its record.
+        let mut calls = Vec::new();
+        for call in 0..2 {
+            let keys = |number: usize| {
+                [turn, turn + 1]
+                    .map(|it| format!("{}{number}.{call}", initial(it + number)))
+                    .join(" ")
+            };
+            let set = |(number, client)| world.set(client, &keys(number), (1, None));
+            calls.extend(clients.iter().enumerate().map(set));
+            world.pass(10 * MILLISECOND);
+        }
+        let began = world.time;
+        calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+        prompt += usize::from(turn >= 100 && world.time - began <= 30 * MILLISECOND);
+        world.pass(20 * MILLISECOND);
+    }
+    assert!(prompt >= 18, "in only {prompt} of 20 turns did no client wait for another");
+}

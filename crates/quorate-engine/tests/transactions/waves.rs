@@ -119,3 +119,24 @@ fn a_transaction_that_merges_no_commands_locks_its_many_reads() {
     world.pass(20 * MILLISECOND);
     assert!(world.is_locked("price"));
 }
+
+#[test]
+fn a_wave_of_reads_soon_gives_up_on_keys_that_keep_changing_and_then_at_once() {
+    let (mut world, client) = warm();
+    for expected in [3, 1] {
+        let (mut read, began) =
+            (client.snapshot(world.deadline(), names("price total k0")), world.time);
+        let ended = loop {
+            ["price", "total"].into_iter().for_each(|name| world.put(name, vec![1]));
+            match (&mut read).now_or_never() {
+                Some(ended) => break ended,
+                None => world.pass(MILLISECOND),
+            }
+        };
+        assert!(ended.unwrap_err().is_retryable());
+        assert_eq!(world.time - began, expected * MILLISECOND);
+    }
+    world.wait(client.snapshot(world.deadline(), names("price k0"))).unwrap();
+    world.pass(SECOND);
+    world.wait(client.snapshot(world.deadline(), names("price total"))).unwrap();
+}

@@ -18,7 +18,7 @@ use super::groups::{self, Need};
 use super::reading::Clock;
 use super::recovery::{clean_up, in_background};
 use super::scheduler::{Member, Retries, Seniority};
-use super::status::Choice;
+use super::status::{self, Choice};
 use crate::composite::Name;
 use crate::composite::executor::Handle;
 use crate::composite::held::Held;
@@ -181,10 +181,13 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let heirs = handle.with(|it| {
         passed_on.filter_map(|key| Some((key.id, it.scheduler.heir(&key.id)?))).collect()
     });
+    let keys = owner.keys.0.len();
     let longest_silence = { owner }.longest_silence;
     let mut clean_up = pin!(maybe_done(async {
         if let Some(cleanup) = cleanup {
-            _ = clean_up(&in_background(&handle), cleanup, heirs).await;
+            let (listed, background) = ((cleanup.id().record, keys), in_background(&handle));
+            _ = status::while_listed(&handle, listed, pin!(clean_up(&background, cleanup, heirs)))
+                .await;
         }
     }));
     // Beside rivals the next attempt waits for the tidying. It must prepare all of its keys at one ballot, or they
@@ -252,9 +255,13 @@ impl Owner {
         owner
     }
 
-    /// Notes that another client writes one of its keys.
+    /// Notes that another client writes one of its keys. One that only passes by is soon forgotten.
     fn note_rival(&self) {
-        self.handle.with(|it| it.rivals_until = self.handle.now().steady + 4 * self.patience);
+        let now = self.handle.now().steady;
+        self.handle.with(|it| {
+            it.rivals_until =
+                (it.rivals_until.max(now) + 3 * it.pace.round).min(now + 4 * self.patience);
+        });
     }
 
     fn most(&self, count: fn(Seniority) -> u32) -> u32 {

@@ -217,17 +217,20 @@ impl Scheduler {
     }
 
     /// One stale read fails every member of an attempt, so newcomers must not bring it again.
-    pub(super) fn note_contention(&mut self, id: Id, now: Micros) {
+    pub(super) fn note_contention(&mut self, ids: impl IntoIterator<Item = Id>, now: Micros) {
         self.contended.retain(|_, until| now < *until);
-        self.contended.insert(id, now + CONTENDED);
+        self.contended.extend(ids.into_iter().map(|id| (id, now + CONTENDED)));
+    }
+
+    pub(super) fn is_contended(&self, id: &Id, now: Micros) -> bool {
+        self.contended.get(id).is_some_and(|&until| now < until)
     }
 
     /// Has a member lock the contended keys that it reads, or all if they are too many for an intent to list.
     fn lock_reads(&self, member: &mut Member, now: Micros) {
         let are_many = member.claims.iter().filter(|claim| !claim.locks).count() > MAX_UNLOCKED;
         for claim in member.claims.iter_mut().filter(|claim| !claim.locks) {
-            claim.locks =
-                are_many || self.contended.get(&claim.id).is_some_and(|&until| now < until);
+            claim.locks = are_many || self.is_contended(&claim.id, now);
         }
     }
 

@@ -122,12 +122,24 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
     if keys.len() == 1 {
         return Ok(vec![get_all(handle, keys).await?.remove(0).into()]);
     }
+    // A caller that can lock the keys where their writes are merged need not find out again that they keep changing.
+    let may_give_up = handle.terms.is_divisible && handle.may_write();
+    let is_hot =
+        |key: &&Key| handle.with(|it| it.scheduler.is_contended(&key.0, handle.now().steady));
+    if may_give_up && keys.iter().filter(is_hot).nth(1).is_some() {
+        return Err(Cause::Locked.into());
+    }
     let (outset, mut snapshot) = (outset(handle, keys).await?, Snapshot::default());
     // That is enough unless several keys keep changing.
     for _ in 0..3 {
         if let Some(found) = snapshot.add(&outset, get_all(handle, keys).await?) {
             return Ok(found.into_iter().map(Shown::from).collect());
         }
+    }
+    if may_give_up {
+        let now = handle.now().steady;
+        handle.with(|it| it.scheduler.note_contention(snapshot.changed(), now));
+        return Err(Cause::Locked.into());
     }
     let seen = snapshot.into_last().into_iter().map(Shown::from).collect();
     Box::pin(Passes { handle, keys, keep: Keep::Value, sizes: Vec::new(), seen }.finish()).await

@@ -22,11 +22,17 @@ use quorate_protocol::record::Id;
 use quorate_protocol::register;
 use quorate_protocol::time::{Micros, SECOND};
 
-/// How many records one client spreads its attempts over.
+/// The most records that one client spreads its attempts over. Clients share 256, so a client halves its spread
+/// when it meets another, and adds one after each calm time.
 const SPREAD: usize = 16;
+const CALM: Micros = 30 * SECOND;
+/// A record is another client's for this long after that one's write.
+const OCCUPIED: Micros = 5 * SECOND;
+/// Each write of a record repeats its entries. So many listed keys count as much as an attempt that is under way.
+const KEYS_PER_LOAD: usize = 64;
 /// Attempts that begin together choose one record, until it has this many.
 const TOGETHER: usize = 64;
-/// How long a client passes over a record that was full, or that another client has written.
+/// How long a client passes over a record that was full, or at which its write was preempted.
 const SHUNNED: Micros = 10 * SECOND;
 
 /// A change to a record.
@@ -69,6 +75,10 @@ struct Request {
 struct Record {
     id: Option<Id>,
     shunned_until: Micros,
+    /// The client's home when it last chose the record.
+    chosen_from: Option<u8>,
+    /// How many keys its attempts have yet to tidy.
+    keys: usize,
     /// When a write may next begin a sweep of it.
     next_sweep: Micros,
     /// How many of its undecided attempts have chosen the record.
@@ -92,6 +102,8 @@ pub(super) struct Statuses {
     pub(super) highest: Ballot,
     /// Where its search for a record begins.
     home: u8,
+    /// The spread that it last narrowed to, and when.
+    narrowed: Option<(usize, Micros)>,
     /// All 256, once one has been used.
     records: Vec<Record>,
 }
@@ -99,6 +111,16 @@ pub(super) struct Statuses {
 impl Statuses {
     pub(super) fn new(home: u8) -> Self {
         Self { home, ..Self::default() }
+    }
+
+    fn spread(&self, now: Micros) -> usize {
+        self.narrowed
+            .map_or(SPREAD, |(spread, since)| SPREAD.min(spread + ((now - since) / CALM) as usize))
+    }
+
+    /// Takes fewer records, and others.
+    fn give_way(&mut self, now: Micros, home: u8) {
+        (self.home, self.narrowed) = (home, Some((self.spread(now).div_ceil(2), now)));
     }
 }
 
@@ -121,27 +143,35 @@ pub(super) struct Choice {
 }
 
 impl Choice {
-    /// It lies in one of `groups` if it can, so that the attempt needs no other group.
+    /// It lies in one of `groups` if it can, so that the attempt needs no other group. But a crowd of clients
+    /// has too few records for one in each group, and there an attempt that spans groups takes any.
     pub(super) fn new(handle: &Handle, groups: &[GroupId]) -> Self {
         let (home, patience) = handle.with(|it| (it.statuses.home, it.pace.patience(0)));
-        let is_shunned =
-            |&record: &u8| with(handle, record, |it| it.shunned_until > handle.now().steady);
+        let now = handle.now().steady;
+        let spread = handle.with(|it| it.statuses.spread(now));
+        let is_crowded = spread <= SPREAD / 4;
+        let is_shunned = |&record: &u8| {
+            with(handle, record, |it| {
+                it.shunned_until > now || is_crowded && it.attempts >= TOGETHER
+            })
+        };
         let load = |&record: &u8| {
             with(handle, record, |it| match it.attempts {
                 1..TOGETHER if it.is_writing && !it.is_sent => 0,
-                attempts => 1 + attempts + usize::from(it.is_sent),
+                attempts => 1 + attempts + usize::from(it.is_sent) + it.keys / KEYS_PER_LOAD,
             })
         };
         let best = |is_suited: &dyn Fn(GroupId) -> bool| {
             let all = (0..=u8::MAX).map(|offset| home.wrapping_add(offset));
             let suited = all.filter(|&record| is_suited(handle.group_of(&id_of(handle, record))));
             let free = suited.clone().filter(|record| !is_shunned(record));
-            free.take(SPREAD).min_by_key(load).or_else(|| suited.min_by_key(|_| handle.random()))
+            free.take(spread).min_by_key(load).or_else(|| suited.min_by_key(|_| handle.random()))
         };
         let saves = |group| !groups::is_silent(handle, (group, Need::Writes), patience);
-        let near = best(&|it| groups.contains(&it) && (groups.len() == 1 || saves(it)));
+        let near =
+            best(&|it| groups.contains(&it) && (groups.len() == 1 || !is_crowded && saves(it)));
         let record = near.or_else(|| best(&saves)).unwrap_or(home);
-        with(handle, record, |it| it.attempts += 1);
+        with(handle, record, |it| (it.attempts, it.chosen_from) = (it.attempts + 1, Some(home)));
         Self { handle: handle.clone(), record }
     }
 }
@@ -150,6 +180,18 @@ impl Drop for Choice {
     fn drop(&mut self) {
         with(&self.handle, self.record, |it| it.attempts -= 1);
     }
+}
+
+/// Runs a `cleanup` of so many `keys`, whose entry stays in the record meanwhile.
+pub(super) async fn while_listed<T>(
+    handle: &Handle,
+    (record, keys): (u8, usize),
+    cleanup: impl Future<Output = T> + Unpin,
+) -> T {
+    with(handle, record, |it| it.keys += keys);
+    let ended = cleanup.await;
+    with(handle, record, |it| it.keys -= keys);
+    ended
 }
 
 /// Ends once `group` has saved a write.
@@ -307,6 +349,20 @@ impl Batch {
         self.removed.extend(self.requests.iter_mut().filter_map(|request| request.opened.take()));
     }
 
+    /// Of two clients that meet at a record, one should stay.
+    fn note_writer(&self, origin: Ballot, ballot: Ballot) {
+        let chosen_from = with(&self.handle, self.record, |it| it.chosen_from);
+        let has_left = chosen_from != Some(self.handle.with(|it| it.statuses.home));
+        let is_rivals = origin.writer != ballot.writer
+            && ballot.counter < origin.counter.saturating_add(OCCUPIED);
+        if !has_left && is_rivals {
+            let [home, coin, ..] = self.handle.random().to_le_bytes();
+            if coin % 2 == 0 {
+                self.handle.with(|it| it.statuses.give_way(self.handle.now().steady, home));
+            }
+        }
+    }
+
     fn apply(&mut self, Turn { parent, found, origin, .. }: &Turn) -> Status {
         let (ballot, now) = (parent.ballot, self.handle.now());
         let mut status = match found {
@@ -314,6 +370,7 @@ impl Batch {
             Found::Plaintext(it) if *origin < ballot => Status::decode(self.record, it, *origin),
             _ => Status::corrupted(ballot.previous()),
         };
+        self.note_writer(*origin, ballot);
         self.take_requests();
         self.removed.iter().for_each(|&serial| status.remove(serial));
         let highest = self.handle.with(|it| it.statuses.highest);

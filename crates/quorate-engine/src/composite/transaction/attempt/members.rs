@@ -110,7 +110,7 @@ impl Owner {
     /// Answers or defers each member.
     pub(super) fn report(&mut self, result: &Result<Option<register::Saved>, Halt>) {
         if let &Err(Halt::Disturbed(key)) = result {
-            self.handle.with(|it| it.scheduler.note_contention(key, self.handle.now().steady));
+            self.handle.with(|it| it.scheduler.note_contention([key], self.handle.now().steady));
         }
         for (member, part) in std::mem::take(&mut self.members) {
             let ending = match (result, part) {
