@@ -7,7 +7,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 
 | Decision | Entries |
 |---|---|
-| Every write is a ballot of one register, in two rounds | [ballots](ballots.md), [client-on-ballots](client-on-ballots.md), [serving-ballots](serving-ballots.md), [single-key-calls](single-key-calls.md), [promises-without-fsync](promises-without-fsync.md), [switching-cores](switching-cores.md) |
+| Every write is a ballot of one register, in two rounds | [ballots](ballots.md), [client-on-ballots](client-on-ballots.md), [rows](rows.md), [serving-ballots](serving-ballots.md), [single-key-calls](single-key-calls.md), [promises-without-fsync](promises-without-fsync.md), [switching-cores](switching-cores.md) |
 | Replicas repair and merge by passes, up to a watermark | [passes](passes.md), [churning-peers](churning-peers.md), [pace-of-repair](pace-of-repair.md), [replica-and-passes](replica-and-passes.md), [dropping-dead-keys](dropping-dead-keys.md), [pipelined-sessions](pipelined-sessions.md) |
 | A revocation, rotation or restore begins an era | [eras](eras.md), [closing-a-namespace](closing-a-namespace.md), [testing-the-recoveries-of-0.5.0](testing-the-recoveries-of-0.5.0.md), [credential-bounds](credential-bounds.md) |
 | A transaction takes three rounds, and runs in its client | [commits](commits.md), [composite-operations](composite-operations.md) |

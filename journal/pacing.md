@@ -18,12 +18,25 @@ The code is `client/policy/pacing.rs`. A busy client's batches leave by a timeta
 
 A batch of 256 operations or 64 KiB leaves at once, and so does the first after 32 ms with none.
 
-A client is busy if over 2,000 operations a second begin beside others, or 256 are under way, and then until that has halved. A *lull* is a time in which a batch is held, no round is under way and no operation begins.
-One of 1.5 ms, plus the queueing, shows that nobody else is coming, so the client stops pacing for 16 ms. That doubles up to 256 ms while lulls recur, so callers that wait lose about 1% of their time.
+A client is busy if over 2,000 operations a second begin beside others, or 256 are under way, and then until that has halved. It is *quiet* while no round is under way.
+A *lull* is 1.5 ms of quiet, plus the queueing, in which no operation begins. It shows that nobody else is coming, so the client stops pacing for 16 ms. That doubles up to 256 ms while lulls recur, so callers that wait lose about 1% of their time.
 
-Payments come in bursts of ten writes, a few hundred times a second, so most gaps between them would pass for lulls. An operation that ends a stillness of 1 ms was not waiting for another's result. It earns four times that stillness as *credit*, up to 48 ms, which later stillness spends.
+Payments come a few hundred times a second, so most gaps between them would pass for lulls. A call that comes after 1 ms of quiet was not waiting for a result. It earns four times the wait beyond that as *credit*, up to 48 ms, which later quiet spends.
+Only callers earn credit. At first any operation did, and transactions that began by a timer could have kept a closed loop paced for ever.
 
-While a client is paced, its callers don't wake its thread, which looks eight times in a gap. With four groups or more, it also takes in replies only every 0.4 ms.
+While a client is paced, its callers don't wake its thread. They note when they came, and it sleeps until the next batch is due. Without credit it looks eight times in a gap. After a reply it rests for 0.4 ms, so that the other members' come in one turn.
+
+A paced client also sends its lookups and prepares to only the best 2f+1 members, unless a second round would cost a long trip. See [rows](rows.md#each-change).
+
+## Busy keys
+
+A key gets one write in each signed batch at most, and two clients that take turns on it each get every other. An update that has just missed its key's call waits for that call, and then for its own: up to four gaps.
+So a paced client runs a busy key's functions only as the batch is signed, and all the updates that have come by then join the write.
+
+- An update that joins after the prepare answers only once a write is chosen, even if it changes nothing. The parent may no longer have been current when it came.
+- None joins a call of blind puts, since a rival's put may absorb that call only if it began after all of them.
+
+In the trial of the wallet mix below, a swap's p99 fell from 33.8 to 29.6 ms, and a put's from 30.7 to 29.2. The hottest keys stayed at 45 ms, probably since the trial's puts are blind. A gateway's are not.
 
 ## The timetable
 
@@ -37,6 +50,9 @@ These are trials in virtual time, with two clients and no liars. The first has 2
 | **Signed batches 1 ms later** | 2.80 | 3,220 | 0.00% |
 
 **A shared timetable makes races likelier, unless it keeps reads and writes apart.** A lookup that arrives with another client's batch finds it committed on some members and not on others.
+
+Once members gathered their commits, the same instants were tried again, since that spares each member a packet in four. With no distance, gets were split no more often, and a write's median rose by 2.6 ms. At 20 ms, 1.6% of gets took another round, against 0.16%.
+Two real clusters side by side showed no gain in CPU, though on cores so crowded that they could not have shown 5%. The lag stays.
 
 The second has the wallet mix on 20,000 keys, at 17,000 calls a second and no distance. Pacing took its requests a call from 6.03 to 0.85, its bytes from 7,153 to 2,448, and its signatures checked from 0.75 to 0.09. A get's p99 rose from 0.6 to 3.9 ms.
 

@@ -21,7 +21,7 @@ instructions, and nothing has to be counted or rotated for its sake.
 Each is the best of 20 loops of 20,000 calls, on a busy AMD EPYC machine. The id's HMAC took 0.12 µs.
 
 Deriving one subkey for each process and caching it would save at most the 0.4 µs between the first two rows. We left that: readers would need
-a cache of other processes' subkeys, and the construction would be ours instead of a library's.
+a cache of other processes' subkeys, and the construction would be ours instead of a library's. [A later change](#nonces-that-share-a-key) does it within XAES.
 
 ## AWS-LC in place of RustCrypto
 
@@ -42,6 +42,21 @@ a new key for each value. XAES is defined as AES-CMAC in counter mode followed b
 One ECB call would do the two CMACs' work in 0.02 µs. We left that, because we would then be writing CMAC's subkey step ourselves.
 SHA-256 is now over half of the client thread's work on a large value, at 0.69 ms a MiB. The tag can't replace that hash: rival proposals
 share a version, so a loser's ciphertext opens just as well.
+
+## Nonces that share a key
+
+XAES derives a key from the first half of a nonce, and that cost more than encrypting a wallet's value. So a client keeps that half for 2^20 writes, and everyone keeps up to 1,024 derived keys. It is still XAES-256-GCM, and old releases open it.
+The second half is 96 fresh bits. Two of one prefix collide with a chance of 2^-57, which comes to 2^-37 over 2^40 writes. The ballot already shows servers which client wrote a record.
+
+A key is kept only once its prefix has been seen twice, since no two records of earlier releases share one.
+
+A generator in memory would repeat in a copy of the process, which is why each nonce took a system call. Now the plaintexts of up to sixteen writes are made first, and one call then draws their nonces. A copy that is made after the draw seals the same plaintexts.
+
+| ns for 384 B, best of 200 loops of 1,024, in the tests' build | Seal | Open |
+|---|---|---|
+| A new prefix and a system call for each | 1,205 | 665 |
+| A shared prefix | 758 | 236 |
+| And one system call for sixteen | 295 | |
 
 ## Smaller decisions
 

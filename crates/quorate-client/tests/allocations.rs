@@ -69,5 +69,5 @@ fn a_set_and_a_get_cost_few_allocations() {
         queue.overwrite(0, deadline, name, 300, || Some(Content::string([7; 300])));
     });
     let get = allocations_of(&client, |queue, deadline, name| queue.get(0, deadline, name));
-    assert!(set < 20.0 && get < 3.0, "{set:.1} for a SET, and {get:.1} for a get");
+    assert!(set < 14.0 && get < 2.0, "{set:.1} for a SET, and {get:.1} for a get");
 }
