@@ -13,7 +13,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Saturated order | With 4,096 callers on eight ordered connections, 1 to 11% of the calls fail, where unordered ones fail none. Three of the gateway's tests of deadlines miss their limits with order, and run only without it | No test | [ordered-pipelines](ordered-pipelines.md), [testing-the-gateway-of-0.5.0](testing-the-gateway-of-0.5.0.md) |
 | Dramatiq | Its stock script calls `KEYS` once in 1,000 calls after a process has stopped, and a script may not list keys | No test | [The broker that avoids it](../docs/redis-clients.md#job-queues) |
 | Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
 | Old restores | After a restore by 0.4.1 or earlier, an erased charter that returns before `namespace reopen` can void unfinished writes. One blocks its key while a member is down, and those of two signers that the charter has forgotten block it with no fault | [known_issue_rival_writes_of_forgotten_signers_block_their_key_after_an_old_restore](../crates/quorate-member/tests/hostile/erased_charters.rs) | [old-restores-rival-writes-block-their-key](bugs/old-restores-rival-writes-block-their-key.md) |

@@ -21,17 +21,17 @@ Cutting a run at hot keys, or at 32 reads, was two to twelve times slower than w
 ## Waves
 
 A connection has one wave in flight, which takes all that waits. Its commands have been sent and none has been answered, so they may share an instant. Waves don't overlap, so the order holds.
-`waves.rs` does no I/O. It sits above the lanes, which it gives one wave at a time.
+An ordered connection is [one lane](one-ring.md), and `lanes/waves.rs` chooses each wave.
 
 | What waits | The wave |
 |---|---|
 | One command, or commands on one key | The lanes run them as before |
 | Reads | One snapshot |
 | Reads and one write | The earlier reads, the write and the later reads go in turn |
-| Anything else | One transaction, of up to 256 KiB and 128 scripts |
+| Anything else | One transaction, of up to 2,048 keys, 256 KiB of arguments and 128 scripts |
 | `SETTLE`, `WATCH`, a watched `EXEC`, a listing, or a script that is new, slow or has used undeclared keys | It goes alone |
 
-After a wave, the next waits up to 1 ms for as many commands as were answered. A caller that does not pipeline has always sent that many, so it never waits. Its command passes one more queue, and nothing is allocated for it.
+After a wave, the next waits up to 1 ms for as many commands as were answered. A caller that does not pipeline has always sent that many, so it never waits.
 
 ## Failures
 
@@ -53,7 +53,7 @@ A snapshot locks the keys that keep changing. Taken at 16 gateways, such locks m
 
 With 16 gateways, 1,100 writers of three keys and 200 connections that pipelined their `GET`s, three runs of 10 s had no error. With locks at each reader's gateway, each had 500 to 1,400.
 
-A reader's credential can't lock, so its wave is halved until at most one key keeps changing. A lone `MGET` still locks at its own gateway.
+A reader's credential can't lock, so its wave is halved until at most one key keeps changing. A lone `MGET` of up to 16 keys goes to the home too.
 
 ## What went wrong on the way
 
@@ -66,7 +66,7 @@ A reader's credential can't lock, so its wave is halved until at most one key ke
 A wave ties unrelated keys together, so under a Zipf load nearly every wave has hot keys of every group. Each went to the home of its hottest key, and the homes contended. With two groups, four gateways and 256 connections of eight callers,
 four runs of 8 s had 263 to 4,665 errors, where unordered pipelines had none. So for 5 s after such a wave, a gateway sends all hot keys to the first home. Two runs then had no error. One home now carries all of that load.
 
-## Cost
+## The first version's cost
 
 These are rough: test builds on four cores of a very busy machine, with f = 3, one gateway, no liars and a round trip of 5 ms. Each cell is the median of three alternating runs of 3 s, in operations a second. No run had an error.
 
@@ -82,4 +82,38 @@ These are rough: test builds on four cores of a very busy machine, with f = 3, o
 **At saturation it is far worse.** With f = 1, four gateways and 4,096 callers on eight connections, waves served 4,600 to 7,000 operations a second, against 64,000. A write then waits for one wave and runs in the next, and each took about half of the timeout.
 So 1% to 11% of the calls failed, nearly all as `NOTAPPLIED`, where unordered pipelines failed none. Only cheaper waves will mend that.
 
-Mixed waves lock the keys that they only read, once those are over 32. A wave of over 16 keys also takes two rounds to learn its values' sizes. Both could go.
+Mixed waves then locked the keys that they only read, once those were over 32, and took two rounds to learn their values' sizes.
+
+## Cheaper waves
+
+| Change | Why |
+|---|---|
+| A wave's many reads are only prepared and validated, and no longer written twice | They were five sixths of its writes |
+| A wave tells the client how large its connection's values are | It spares the two rounds |
+| A wave counts each key once, against the window and against its size | A pipeline that went round 200 keys was cut every 256 commands, and wrote all of them each time |
+| A wave may write 1 MiB of values | 200 collections of 2 KiB passed 256 KiB, so such waves failed and were halved until they had a command for each key |
+
+The first two were measured together. With f = 1, four gateways and 4,096 callers on eight connections, no call failed in any of four runs. Uniform keys gave 0.32 of the unordered rate, and the wallet's mix 0.67.
+`a_wave_writes_none_of_the_keys_that_it_only_reads` counts the writes.
+
+The last two were also measured together. These are the times of one pipeline at f = 3, as multiples of the unordered time. Each is one run on very busy cores.
+
+| Pipeline | Before | After |
+|---|---|---|
+| 4,000 pushes to 200 new lists | 12.9 | 4.8 |
+| The same again | 2.3 | 1.2 |
+| 3,000 pops from those | 9.9 | 0.6 |
+| 4,000 `HSET`s of 200 hashes | 10.5 | 3.6 |
+| 4,000 `INCR`s of 200 keys | 12.7 | 1.6 |
+| 8,192 `SET`s | 2.7 | 1.6 |
+| Three `SET`s | 2.0 | 1.8 |
+
+Beside three liars at f = 3, with 8,192 callers, ordered pipelines did 0.34 of the unordered `SET`s a CPU-second, and 0.52 of the wallet's calls. Both failed calls there, on the 1.3 cores that they got: a closed loop must, once its callers over its rate pass the timeout.
+
+**Bulk reads are still short of their target of 0.9.** A wave of keys that have been idle for about ten seconds takes one pass, and costs the gateway 12 µs a key in place of 8. The snapshot has a future for each key, and copies each value three times.
+For newer keys no watermark has passed the write, so it takes two passes, and the rate is 0.4.
+
+One idea would spare that pass, and has not been modelled. If the same 2f+1 members answer one lookup alike, each from one instant, they seem to show a snapshot. A write that was saved before another began is on an honest one of them, and that shows the later write too.
+It would not cover several groups.
+
+**A shared connection whose transactions take 1,100 ms** still fails nearly all of them, where an unordered one serves an eighth. The first write that times out takes those behind it along, and must.

@@ -25,6 +25,6 @@ so an `EXISTS` of 150 distinct keys of 1 MB took 313 MiB and timed out. That nee
 
 Ending an untorn mend with no read was rejected: its riders have yet to read the common key, and would take turns again.
 
-`a_mend_reads_no_more_values_for_exists_than_the_pipeline_has_room_for` fails if the lengths are ignored, and `mend.rs` tests the disagreement. The tester's two loads now have no error, and the second takes 0.13 to 0.18 s a pipeline.
+Riders have since given way to [waves](../one-ring.md), and `a_wave_reads_no_more_values_for_exists_than_the_pipeline_has_room_for` fails if the lengths are ignored. The tester's two loads now have no error, and the second takes 0.13 to 0.18 s a pipeline.
 The common key is read once for each distinct command, where it was read once for all. In three alternating runs of redis-benchmark, with 16 connections 16 deep, such `MGET`s ran at 73,000, 73,000 and
 94,000 a second, and before at 79,000, 82,000 and 94,000.

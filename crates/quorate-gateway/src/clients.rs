@@ -29,7 +29,7 @@ const HELPERS: usize = 3;
 /// The keys are split in so many shares for reads, and likewise for writes.
 const SHARES: usize = 12;
 /// A helper that has no share makes one read in so many looks, by which it follows the map.
-const LOOKS_PER_READ: u32 = 40;
+const LOOKS_PER_READ: u32 = 20;
 
 /// The clients of one credential.
 pub(crate) struct Clients {
@@ -164,7 +164,8 @@ pub(crate) async fn balance(mut current: Current) {
     let most = (1 + HELPERS).min(cores / 2).max(1);
     let mut balance = Balance::new(most);
     for look in 0u32.. {
-        tokio::time::sleep(WATCH_EVERY).await;
+        // A client tells its CPU time only ten times a second.
+        tokio::time::sleep(2 * WATCH_EVERY).await;
         if current.has_changed().unwrap_or(false) {
             balance = Balance::new(most);
         }

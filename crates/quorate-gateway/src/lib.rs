@@ -2,7 +2,7 @@
 //!
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
 //! `action` on some keys. Its `pipeline` keeps the replies in order.
-//! Its `lanes` keep the commands' effects in order, and run them on the `store`. That is a queue of each of the gateway's
+//! Its `lanes` keep the commands' effects in order, and run them on the `store`. That is their thread's `hub` to the gateway's
 //! `clients`, unless `forward` hands them to another gateway, where a write is a `guest`.
 //!
 //! A `call`, such as a `transaction`, may use several keys. The commands that wait for each other share one.

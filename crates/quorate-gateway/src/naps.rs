@@ -3,6 +3,7 @@
 //! The thread then looks at its sockets only just before each millisecond of the wall clock, at which batches leave.
 //! A result ends the nap at once. See journal/cost-of-a-command.md.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,8 +16,13 @@ use quorate_protocol::time::{MILLISECOND, Micros, Now};
 const PERIOD: Micros = MILLISECOND;
 /// What it needs to wake, and to hand over the requests of one period.
 const LEAD: Micros = 300;
+/// It naps only if it has started so many operations in the last so long. Fewer would seldom share a wake-up.
+const BUSY: (u32, Micros) = (96, 32 * MILLISECOND);
 
 thread_local! {
+    static STARTED: Cell<u32> = const { Cell::new(0) };
+    /// When it last counted those, and whether it was busy.
+    static REVIEW: Cell<(Micros, bool)> = const { Cell::new((0, false)) };
     static OWN: Arc<Sleeper> = Arc::new(Sleeper { thread: thread::current(), is_napping: false.into() });
 }
 
@@ -39,13 +45,24 @@ impl Sleeper {
     }
 }
 
-/// Call it when the thread has nothing left to do.
+pub(crate) fn note_operation() {
+    STARTED.set(STARTED.get().saturating_add(1));
+}
+
+/// Call it when the thread has nothing left to do, and its client is gathering.
 pub(crate) fn take() {
-    OWN.with(|own| {
-        own.is_napping.store(true, Relaxed);
-        thread::park_timeout(Duration::from_micros(PERIOD - (Now::read().wall + LEAD) % PERIOD));
-        own.is_napping.store(false, Relaxed);
-    });
+    let (Now { steady, wall }, (reviewed, _)) = (Now::read(), REVIEW.get());
+    if reviewed + BUSY.1 <= steady {
+        let started = Micros::from(STARTED.take());
+        REVIEW.set((steady, started * BUSY.1 >= Micros::from(BUSY.0) * (steady - reviewed)));
+    }
+    if REVIEW.get().1 {
+        OWN.with(|own| {
+            own.is_napping.store(true, Relaxed);
+            thread::park_timeout(Duration::from_micros(PERIOD - (wall + LEAD) % PERIOD));
+            own.is_napping.store(false, Relaxed);
+        });
+    }
 }
 
 /// A waker for a `task` of this thread, which also ends its nap.

@@ -84,6 +84,7 @@ pub(crate) struct ClientQueues {
 
 impl Queue for ClientQueues {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
+        crate::naps::note_operation();
         let is_write = operation.method() != Method::Get;
         let (place, by) = (self.port.clients().place(key, is_write), deadline.into());
         let own = || self.port.clients().at(place).with_timeout(deadline - Instant::now());

@@ -27,8 +27,10 @@ use crate::unsettled::Unsettled;
 
 /// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
 const MAX_BYTES: usize = 4 << 20;
-/// The same for those that are merged, so that they seldom write more together than a transaction may.
-const MAX_MERGED_BYTES: usize = MAX_TRANSACTION_BYTES;
+/// The most keys and [payload](Transaction::payload) of one that is merged. It can then go to a home.
+const MAX_MERGED: (usize, usize) = (2048, MAX_TRANSACTION_BYTES);
+/// Roughly what a command and a key take on the way there, besides their arguments and names.
+const FRAMING: usize = 40;
 /// How much the keys of a transaction may hold, and those of one command, such as a `DEL` of large values.
 pub(crate) const MAX_HELD: usize = 32 << 20;
 const MAX_HELD_BY_ONE: usize = 128 << 20;
@@ -62,6 +64,7 @@ pub(crate) struct Transaction {
     /// Earlier commands of its connection that run first, with their keys' places and what they end.
     carried: Vec<(usize, Action, Option<Reach>)>,
     bytes: usize,
+    payload: usize,
     /// The addresses of the scripts that `bytes` counts.
     scripts: HashSet<usize>,
     reading: Option<Reading>,
@@ -135,7 +138,7 @@ impl Transaction {
     /// Adds the commands of `other`, if those can share its outcome and there is room. Returns whether it did.
     pub(crate) fn absorb(&mut self, other: &Self) -> bool {
         let can_share = !other.has_watch() && (self.must_resolve || !other.must_resolve);
-        if !can_share || !self.has_room(other.keys.len(), other.bytes) {
+        if !can_share || !self.has_room(other.keys.len(), other.payload) {
             return false;
         }
         for command in other.commands.iter().cloned() {
@@ -159,8 +162,8 @@ impl Transaction {
         effect: Effect,
         reach: Option<Reach>,
     ) -> bool {
-        let names: usize = keys.iter().map(|key| OVERHEAD + key.len()).sum();
-        if !self.has_room(keys.len(), names + OVERHEAD + effect.size()) {
+        let names: usize = keys.iter().map(|key| FRAMING + key.len()).sum();
+        if !self.has_room(keys.len(), names + FRAMING + effect.size()) {
             return false;
         }
         self.add(keys, effect);
@@ -169,7 +172,7 @@ impl Transaction {
     }
 
     fn has_room(&self, keys: usize, bytes: usize) -> bool {
-        self.keys.len() + keys <= MAX_TRANSACTION_KEYS && self.bytes + bytes <= MAX_MERGED_BYTES
+        self.keys.len() + keys <= MAX_MERGED.0 && self.payload + bytes <= MAX_MERGED.1
     }
 
     /// Has it lock the keys that it only reads, so that they hold still, and it can go to their home.
@@ -209,11 +212,12 @@ impl Transaction {
         })
     }
 
-    pub(crate) fn bytes(&self) -> usize {
-        self.bytes
+    /// Roughly its length on the way to a home, where each key's name is sent once.
+    pub(crate) fn payload(&self) -> usize {
+        self.payload
     }
 
-    /// The same, with its tables.
+    /// Its bytes, with its tables.
     pub(crate) fn memory(&self) -> usize {
         self.bytes
             + self.keys.capacity() * size_of::<Key>()
@@ -512,6 +516,7 @@ impl Transaction {
     fn place(&mut self, name: &Bytes, may_write: bool) -> usize {
         self.bytes += OVERHEAD + name.len();
         let place = *self.places.entry(name.clone()).or_insert_with(|| {
+            self.payload += FRAMING + name.len();
             self.keys.push(Key {
                 name: name.clone(),
                 may_write,
@@ -529,6 +534,7 @@ impl Transaction {
 
     fn push(&mut self, command: Command, bytes: usize) {
         self.bytes += OVERHEAD + bytes;
+        self.payload += FRAMING + bytes;
         self.commands.push(command);
     }
 }

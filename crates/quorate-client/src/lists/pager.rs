@@ -106,6 +106,7 @@ impl Pager {
     }
 
     /// The same, for a caller that tries less after a refusal if it `is_divisible`. It then hears of that at once.
+    /// Its transaction serves many commands, and may write as much as one of those could.
     #[must_use]
     pub fn divisible(self, is_divisible: bool) -> Self {
         self.0.is_divisible.store(is_divisible, Relaxed);
@@ -398,7 +399,10 @@ impl Pager {
         let keys = call.keys.iter().cloned().chain(records.iter().map(declare)).collect();
         let spawner = client.spawner().clone().holding_at_most(bytes).needing(consent);
         let terms = spawner
-            .writing_at_most(self.0.replaces_update.load(Relaxed).then_some(MAX_VALUE))
+            .writing_at_most(
+                (self.0.replaces_update.load(Relaxed) || self.0.is_divisible.load(Relaxed))
+                    .then_some(MAX_VALUE),
+            )
             .with_priority(lock(&self.0.plan).has_priority())
             .divisible(self.0.is_divisible.load(Relaxed));
         client.transact_or_withdraw(

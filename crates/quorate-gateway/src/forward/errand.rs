@@ -110,8 +110,9 @@ impl Errand {
         let Operation::Call(Call::Transact(transaction), room) = &mut self.operation else {
             return Err(self);
         };
-        transaction.spares_locks = true;
-        let (call, clients) = (Call::Transact(transaction.clone()), homes.settings.clients.clone());
+        let mut unlocked = transaction.clone();
+        unlocked.spares_locks = true;
+        let (call, clients) = (Call::Transact(unlocked), homes.settings.clients.clone());
         let has_time = || Instant::now() + homes.settings.timeout / 8 < self.deadline;
         match call.run(clients, self.deadline, room.another()).await {
             // A script that has only read so far may have written this time.
@@ -165,7 +166,7 @@ impl Errand {
                 homes.route([&self.key].into_iter(), Kind::Update)
             }
             Operation::Call(Call::Transact(it), _)
-                if it.bytes() <= MAX_FORWARDED && (it.may_write() || it.locks()) =>
+                if it.payload() <= MAX_FORWARDED && (it.may_write() || it.locks()) =>
             {
                 let kind = if it.is_wave { Kind::Wave } else { Kind::Transaction };
                 homes.route(it.keys(), if it.may_update() { Kind::Update } else { kind })

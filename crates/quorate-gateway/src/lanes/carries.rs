@@ -8,7 +8,7 @@
 use super::{Lanes, Start};
 use crate::outcome::{Failure, OVERDUE, Outcome};
 use crate::resp::Reply;
-use crate::steps::StepId;
+use crate::steps::{StepId, Task};
 use crate::store::Store;
 use crate::transaction::Transaction;
 
@@ -106,12 +106,12 @@ impl<S: Store> Lanes<S> {
 
     /// Has the steps that a call has carried in vain start by themselves, and the call follow them. Returns whether it had any.
     pub(super) fn put_down(&mut self, call: StepId) -> bool {
-        let Some(join) = self.steps[call].join().filter(|it| !it.carried.is_answered) else {
-            return false;
-        };
-        let steps = join.carried.steps.clone();
-        let carried = &mut self.steps.join_mut(call).carried;
-        carried.has_failed |= !std::mem::take(&mut carried.steps).is_empty();
+        let Task::Call(join) = &mut self.steps[call].task else { return false };
+        let mut steps = std::mem::take(&mut join.carried.steps);
+        join.carried.has_failed |= !steps.is_empty();
+        if join.carried.is_answered {
+            steps.clear();
+        }
         for &id in &steps {
             if self.steps.on_key(id).next.is_none() {
                 self.steps.on_key_mut(id).next = Some(call);

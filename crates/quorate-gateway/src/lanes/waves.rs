@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use quorate_commands::{Effect, Gather};
 use tokio::time::Instant;
 
@@ -65,19 +66,19 @@ impl<S: Store> Lanes<S> {
         if is_followed { extra() } else { Duration::ZERO }
     }
 
-    /// The wave that a ready step should begin, if that is better than an operation of its own.
-    pub(super) fn wave(&mut self, first: StepId, start: Start) -> Option<Wave> {
+    /// The members of the wave that a ready step should begin, if that is better than an operation of its own.
+    pub(super) fn wave(&mut self, first: StepId, start: Start) -> Option<Vec<StepId>> {
         let (own, is_ordered) = (&self.steps[first], self.sequence.is_some());
         self.window.is_cramped = false;
         if own.next().is_empty() || !is_ordered && own.on_key().is_some() {
             return None;
         }
         let room = self.window.room_for_wave(start.account.room(false), self.deadlines.is_long());
-        let (mut members, mut size, mut scripts) = (Vec::new(), Size::default(), 0);
+        let (mut members, mut tally, mut scripts) = (Vec::new(), Tally::default(), 0);
         // A step is here once for each member that it follows.
         let mut behind = BinaryHeap::from([Reverse(first)]);
         while let Some(Reverse(id)) = behind.pop().filter(|_| members.len() < self.waves.most) {
-            let (step, mut followed) = (&self.steps[id], 1);
+            let (step, size, mut followed) = (&self.steps[id], tally.size, 1);
             while behind.peek() == Some(&Reverse(id)) {
                 (_, followed) = (behind.pop(), followed + 1);
             }
@@ -93,11 +94,11 @@ impl<S: Store> Lanes<S> {
                 || id > first && self.blocker(id, true, start).is_some()
             {
                 continue;
-            } else if !added(size, step).fits(&room) {
+            } else if !tally.add(step).fits(&room) {
                 self.window.is_cramped = true;
                 break;
             }
-            (size, scripts) = (added(size, step), scripts + more_scripts);
+            scripts += more_scripts;
             members.push(id);
             behind.extend(step.next().iter().copied().map(Reverse));
         }
@@ -109,7 +110,7 @@ impl<S: Store> Lanes<S> {
         }
         // The commands on one key cost less as an update.
         let on_one_key = self.on_same_key(first).take(members.len()).count();
-        (members.len() > on_one_key.max(1)).then_some(Wave { members, size })
+        (members.len() > on_one_key.max(1)).then_some(members)
     }
 
     /// Whether a step can share the transaction of a wave that begins with `first`, and so far `writes`.
@@ -138,7 +139,8 @@ impl<S: Store> Lanes<S> {
     }
 
     /// Starts one transaction for as many members as it has room for, and returns how many. It starts none for one.
-    pub(super) fn run_wave(&mut self, mut wave: Wave, start: Start) -> Option<usize> {
+    pub(super) fn run_wave(&mut self, members: Vec<StepId>, start: Start) -> Option<usize> {
+        let (mut wave, mut tally) = (Wave { members, size: Size::default() }, Tally::default());
         let first = wave.members[0];
         let mut transaction = Transaction::for_merging(self.steps[first].slot.must_resolve);
         transaction.is_wave = self.sequence.is_some();
@@ -149,7 +151,7 @@ impl<S: Store> Lanes<S> {
         }
         wave.members.truncate(count);
         let members = wave.members.iter().map(|id| &self.steps[*id]);
-        wave.size = members.clone().fold(Size::default(), added);
+        wave.size = members.clone().map(|step| tally.add(step)).last()?;
         let mut writes = members.filter(|it| it.terms.may_write).map(|it| it.received);
         let earliest = writes.next().unwrap_or_default();
         let received = Received { at: writes.next_back().unwrap_or(earliest).at, ..earliest };
@@ -217,12 +219,24 @@ impl<S: Store> Lanes<S> {
     }
 }
 
-fn added(size: Size, step: &Step) -> Size {
-    let values = match &step.task {
-        Task::Key(it) => it.action.returns_value().into(),
-        _ => step.join().map_or(0, |it| it.values),
-    };
-    let may_write = size.may_write || step.terms.may_write;
-    let keys = size.keys + step.slot.keys as usize;
-    Size { commands: size.commands + 1, values: size.values + values, keys, may_write }
+/// The size of a wave's members so far.
+#[derive(Default)]
+struct Tally<'a> {
+    size: Size,
+    keys: HashSet<&'a [u8]>,
+}
+
+impl<'a> Tally<'a> {
+    /// An action on a key that the wave has already costs the cluster nothing more.
+    fn add(&mut self, step: &'a Step) -> Size {
+        let new_keys = step.keys().filter(|(key, _)| self.keys.insert(key)).count();
+        self.size.commands += usize::from(new_keys > 0 || step.on_key().is_none());
+        self.size.values += match &step.task {
+            Task::Key(it) => it.action.returns_value().into(),
+            _ => step.join().map_or(0, |it| it.values),
+        };
+        self.size.keys += new_keys;
+        self.size.may_write |= step.terms.may_write;
+        self.size
+    }
 }

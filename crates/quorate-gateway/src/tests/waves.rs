@@ -77,6 +77,15 @@ async fn the_callers_of_a_shared_connection_come_to_share_one_wave() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wave_counts_a_key_once_however_many_commands_use_it() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.send(each("INCR", 100).repeat(40)).await;
+    assert_eq!(peer.first_lines(4000).await[3999], ":40");
+    assert_eq!(gateway.started(), ["call"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_of_unknown_outcome_is_ended_before_the_next_command() {
     for (write, fate, started) in [
         ("SET a 1", Fate::Stalled, &["settle", "get"][..]),
