@@ -10,4 +10,19 @@ Both fall to a quarter while clients keep the loop busy.
 | A lookup's keys go in runs of 32, with one verdict for a run that every peer confirms | Judging was done key by key, and nearly all keys are alike |
 | The store gives a run's index entries together, and reads ahead for a fetch | Each was a cache miss of its own |
 
+## Figures
+
+The aim was twice the rate of 0.4.1, with at most twice the p99 of gets. **The rate was missed.** These are runs of `bench/hour-away` at f = 1 and 3,000 operations a second, on a machine whose load was 150 to 200. The new build had no LTO, which costs a tenth.
+
+| Return | Missed keys | 0.4.1: seconds, and a get's p99 before and during | Now |
+|---|---|---|---|
+| With its disk, aged records | 300,000 | 11.9 s, 7 and 35 ms | 8.0 s, 5 and 28 ms |
+| Empty, aged records | 320,000 | 8.3 s, 10 and 42 ms | 9.7 s, 12 and 42 ms |
+| With its disk | 800,000 | 31.5 s, 9 and 33 ms | 27.8 s, 8 and 30 ms |
+| Empty | 820,000 | 20.7 s, 12 and 35 ms | 21.8 s, 17 and 26 ms |
+| Empty, on eight cores, one build after the other | 520,000 | 8.1 s, 4 and 31 ms | 8.4 s, 9 and 16 ms |
+
+No pace binds at this load. In both builds the returning replica's loop was nearly always running or waiting for a core, at about 7 µs a key. Its profile is flat, and looks like cache misses in the tables of hints, the agenda and the acceptor.
+To double the rate, an empty disk would have to take whole pages of final writes past those tables. A load that fills the peers' loops, where the pace does bind, could not be measured on this machine.
+
 Checking signatures on threads of low priority was considered. It would starve a rebuild on a machine that is always busy.
