@@ -103,6 +103,20 @@ impl<T> Slab<T> {
     }
 }
 
+impl<T> std::ops::Index<usize> for Slab<T> {
+    type Output = T;
+
+    fn index(&self, number: usize) -> &T {
+        self.get(number).expect("it has a value of that number")
+    }
+}
+
+impl<T> std::ops::IndexMut<usize> for Slab<T> {
+    fn index_mut(&mut self, number: usize) -> &mut T {
+        self.get_mut(number).expect("it has a value of that number")
+    }
+}
+
 impl<T> IntoIterator for Slab<T> {
     type Item = T;
     type IntoIter = std::iter::Flatten<std::vec::IntoIter<Option<T>>>;

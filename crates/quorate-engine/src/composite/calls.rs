@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use slab::Slab;
-
 use super::turn::Exchange;
 use crate::client::{Cause, Decision, Failure, Operation, Success, Turn};
 use quorate_protocol::map::{GroupId, Layout};
 use quorate_protocol::record::Id;
+use quorate_protocol::slab::Slab;
 use quorate_protocol::time::Micros;
 
 /// The calls in flight aim at this many bytes, judging by the values that recent ones found.

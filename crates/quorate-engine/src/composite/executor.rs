@@ -555,8 +555,7 @@ impl Drop for Executor {
         let Shared { spawned, calls, .. } = &*self.handle.shared;
         self.tasks.clear();
         drop(spawned.take());
-        let decider =
-            |(_, slot): (_, &mut Slot)| std::mem::replace(&mut slot.decider, Decider::None);
+        let decider = |slot: &mut Slot| std::mem::replace(&mut slot.decider, Decider::None);
         let deciders = Vec::from_iter(calls.borrow_mut().slots.iter_mut().map(decider));
         drop(deciders);
     }

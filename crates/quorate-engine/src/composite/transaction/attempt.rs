@@ -177,7 +177,8 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
         SmallVec::<[_; 8]>::from_iter(owner.groups.iter().map(|&group| (group, Need::Writes)));
     let taken = std::mem::take(&mut owner.taken);
     // The next attempt on a hot key tidies it, by replacing the intent with its own.
-    let passed_on = owner.keys.iter().filter(|_| matches!(result, Ok(Some(_))) && taken.is_empty());
+    let has_passed_on = matches!(result, Ok(Some(_))) && taken.is_empty();
+    let passed_on = owner.keys.iter().filter(|key| has_passed_on && key.locks);
     let heirs = handle.with(|it| {
         passed_on.filter_map(|key| Some((key.id, it.scheduler.heir(&key.id)?))).collect()
     });
