@@ -58,9 +58,31 @@ The second has the wallet mix on 20,000 keys, at 17,000 calls a second and no di
 
 Gaps that doubled with the members' queueing were dropped. On a crowded machine they reached 48 ms, and a payment's median rose to 393 ms. The flow controller's window already slows a client whose members queue.
 
+## What it gains and costs
+
+Release builds of 0.4.1 and of the first timetable ran alternately on a quiet machine, three times each. The new build also had commit gathering and other work, so these are not pacing's alone.
+
+| At a third of 0.4.1's saturation | A CPU-second | p50 of writes, ms | p99 |
+|---|---|---|---|
+| Wallet mix | 2,618 to 5,089 | 12 to 27 | 42 to 48 |
+| Payments | 115 to 275 | 15 to 40 | 32 to 94 |
+
+A payment has two signed rounds, and a busy merchant's waits for the attempt before it too. So its p99 gained twice the 30 ms that it was allowed. A signed gap of 8 ms should take a third off that, for half as many commits again. That was not measured.
+
+**Callers that wait for their answers lose throughput if CPU is plentiful.** These trials have two clients, the wallet mix on 5,000 keys, and a round trip of 1 ms. One caller loses nothing.
+
+| Callers | Calls a second, 0.4.1 and now | Signatures checked for each | A put's p99, ms |
+|---|---|---|---|
+| 16 | 5,668; 5,580 | 0.88; 0.84 | 6.9; 9.7 |
+| 64 | 20,561; 18,703 | 0.47; 0.37 | 6.7; 14.8 |
+| 200 | 56,864; 44,615 | 0.20; 0.11 | 7.6; 22 |
+| 600 | 142,376; 107,777 | 0.12; 0.03 | 9.2; 30.5 |
+
+With so many, some round is nearly always under way, so lulls are rare.
+
 ## The first design: token buckets
 
-Each group had two buckets of four tokens. One token came with 4 ms times the root of the number of groups, or with 384 operations. A token to sign came with 14.5 ms, or 256 writes. Both times grew with queueing. It is in `experiments/tuning-after-0.4.0.patch`.
+Each group had two buckets of four tokens. One token came with 4 ms times the root of the number of groups, or with 384 operations. A token to sign came with 14.5 ms, or 256 writes. Both times grew with queueing. It is in `experiments/tuning-after-0.4.0.patch`, and the two patches named below apply on top of that.
 It was replaced because each client kept its own time, so that two gateways cost each member two commits where one would do. The rest of this entry was measured with it.
 
 ### What was tried

@@ -7,7 +7,7 @@ Its bug fixes were then read again and taken one by one, each with a format that
 The rest is features and speed work, which wait until the known bugs are fixed:
 
 - Incremental backups that read only the changes since their base.
-- Paced repair, and paced batches in the client.
+- Paced repair, and paced batches in the client, which have [since been redesigned](pacing.md).
 - Cheaper lookups, acceptors, sealing and gateway timers, and a build profile for the release archive.
 - Benchmarks of backups and of a national wallet, with their figures.
 
