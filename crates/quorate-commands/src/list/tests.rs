@@ -377,27 +377,36 @@ fn the_formats_are_pinned() {
     );
 }
 
+/// That release made pages of 2 KiB. A series of those is not extended, but one of smaller pages is.
 #[test]
 fn a_list_of_0_4_0_is_read_extended_and_swept() {
-    let bytes = |digits: &str| Bytes::from(hex::decode(digits.replace(' ', "")).unwrap());
-    let run = "01 0900000000000000 1000 0000000000000000 1000000000000000 02040000";
-    let series = "01000000 0900000000000000 0000000000000000 0100000000000000";
-    let head = bytes(&format!("02 07000000 01000000 {run}"));
-    let page = bytes(&format!("01 10 {}", format!("3f{}", "61".repeat(63)).repeat(16)));
-    let mut store = Store {
-        heads: [Some(Value { kind: Kind::List, deadline: None, bytes: head }), None],
-        anchor: Anchor::decode(&bytes(&format!("01000000 01000000 30 {series} {series}"))).unwrap(),
-        pages: [(PageId { slot: 7, series: 9, number: 0 }, page)].into(),
-        ..Store::default()
-    };
-    let [old, new] = ["a", "b"].map(|it| it.repeat(63));
-    store.say(&format!("rpush 0{}", format!(" {new}").repeat(40)));
-    store.sweep();
-    assert_eq!(Vec::from_iter(store.pages.keys().map(|it| it.series)), [9; 3]);
-    let expected =
-        [vec![old; 16], vec![new; 40]].concat().into_iter().map(|it| Reply::Bulk(it.into()));
-    assert_eq!(store.say("lrange 0 0 -1"), Reply::Array(expected.collect()));
-    store.say("del 0");
-    store.sweep();
-    assert!(store.pages.is_empty());
+    for (length, page_bytes, in_its_series, pages) in
+        [(127, "02080000", 1, 5), (63, "02040000", 3, 3)]
+    {
+        let bytes = |digits: &str| Bytes::from(hex::decode(digits.replace(' ', "")).unwrap());
+        let run =
+            format!("01 0900000000000000 1000 0000000000000000 1000000000000000 {page_bytes}");
+        let series = "01000000 0900000000000000 0000000000000000 0100000000000000";
+        let head = bytes(&format!("02 07000000 01000000 {run}"));
+        let page =
+            bytes(&format!("01 10 {}", format!("{length:02x}{}", "61".repeat(length)).repeat(16)));
+        let mut store = Store {
+            heads: [Some(Value { kind: Kind::List, deadline: None, bytes: head }), None],
+            anchor: Anchor::decode(&bytes(&format!("01000000 01000000 30 {series} {series}")))
+                .unwrap(),
+            pages: [(PageId { slot: 7, series: 9, number: 0 }, page)].into(),
+            ..Store::default()
+        };
+        let [old, new] = ["a", "b"].map(|it| it.repeat(length));
+        store.say(&format!("rpush 0{}", format!(" {new}").repeat(40)));
+        store.sweep();
+        assert_eq!(store.pages.keys().filter(|it| it.series == 9).count(), in_its_series);
+        assert_eq!(store.pages.len(), pages);
+        let expected =
+            [vec![old; 16], vec![new; 40]].concat().into_iter().map(|it| Reply::Bulk(it.into()));
+        assert_eq!(store.say("lrange 0 0 -1"), Reply::Array(expected.collect()));
+        store.say("del 0");
+        store.sweep();
+        assert!(store.pages.is_empty());
+    }
 }

@@ -100,14 +100,16 @@ fn distance_is_not_taken_for_overload() {
 
 #[test]
 fn a_crowd_on_one_key_is_refused_as_overload_and_not_admitted_to_wait_for_it() {
-    let mut world = World::new();
-    world.round_trip = 50 * MILLISECOND;
-    let client = world.client(true, PATIENCE);
-    let pay = |payer| world.set(&client, &format!("hot a{payer} b{payer}"), (1, None));
-    let calls = Vec::from_iter((0..32_000).map(pay));
-    let errors = calls.into_iter().filter_map(|call| world.wait(call).err());
-    let timeouts = errors.filter(|error| error.kind() == ErrorKind::Timeout).count();
-    assert!(timeouts <= 1536, "{timeouts} timed out, which is over three attempts' worth");
+    for crowd in [8000, 32_000] {
+        let mut world = World::new();
+        world.round_trip = 50 * MILLISECOND;
+        let client = world.client(true, PATIENCE);
+        let pay = |payer| world.set(&client, &format!("hot a{payer} b{payer}"), (1, None));
+        let calls = Vec::from_iter((0..crowd).map(pay));
+        let errors = calls.into_iter().filter_map(|call| world.wait(call).err());
+        let timeouts = errors.filter(|error| error.kind() == ErrorKind::Timeout).count();
+        assert!(timeouts <= 1536, "{timeouts} timed out, which is over three attempts' worth");
+    }
 }
 
 /// How many of 1,200 payments a second reach one merchant, once other traffic has made a round take this long.

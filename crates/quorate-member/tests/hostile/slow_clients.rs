@@ -345,9 +345,9 @@ fn values_come_from_the_clients_own_provider_until_that_fails() {
     );
 }
 
-/// How many of 2,000 gets succeed within a second, two seconds after the round trip has grown to 250 ms.
-fn gets_from_afar(mut wired: Wired) -> usize {
-    wired.delay = 125 * MILLISECOND;
+/// How many of 2,000 gets succeed within a second, two seconds after the round trip has grown to `trip`.
+fn gets_from_afar(mut wired: Wired, trip: Micros) -> usize {
+    wired.delay = trip / 2;
     for second in 0..3 {
         (0..2000).for_each(|key| wired.submit(2000 * second + key, Operation::Get));
         wired.run(SECOND);
@@ -357,10 +357,16 @@ fn gets_from_afar(mut wired: Wired) -> usize {
 
 #[test]
 fn a_route_that_grows_much_longer_throttles_its_client_for_two_seconds_at_most() {
-    assert_eq!(gets_from_afar(Wired::new()), 2000);
+    for trip in [160 * MILLISECOND, 250 * MILLISECOND] {
+        assert_eq!(gets_from_afar(Wired::new_at(trip / 2), trip), 2000, "{trip} from the start");
+        assert_eq!(gets_from_afar(Wired::new(), trip), 2000, "{trip}");
+    }
     let mut wired = Wired::new();
     wired.are_members_busy = true;
-    assert!(gets_from_afar(wired) < 500, "the members' queues were taken for distance");
+    assert!(
+        gets_from_afar(wired, 250 * MILLISECOND) < 500,
+        "the members' queues were taken for distance"
+    );
 }
 
 #[test]
@@ -375,7 +381,7 @@ fn a_liar_cannot_pass_off_a_route_as_a_queue_or_a_queue_as_a_route() {
                 }
             }
         });
-        assert_eq!(gets_from_afar(wired) < 500, are_members_busy);
+        assert_eq!(gets_from_afar(wired, 250 * MILLISECOND) < 500, are_members_busy);
     }
 }
 
