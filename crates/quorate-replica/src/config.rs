@@ -114,6 +114,7 @@ impl Config {
             scrub_bytes_per_second,
             essential_bytes,
             slack_percent: self.tuning.log_slack_percent,
+            index_headroom_bytes: 48 << 20,
             owner,
             ..Default::default()
         }

@@ -64,6 +64,9 @@ struct Arguments {
     /// Garbage that the log may keep on a roomy disk, in percent
     #[arg(long, default_value_t = Options::default().slack_percent)]
     slack: u32,
+    /// Memory that the index may take to grow into, in MiB
+    #[arg(long, default_value_t = 0)]
+    headroom: usize,
     /// Threads that sign records
     #[arg(long, default_value_t = 4)]
     signers: u64,
@@ -293,7 +296,14 @@ fn main() -> Result<()> {
     ensure!((1..=keys / 2).contains(&arguments.commit), "--commit must be 1 to half of --keys");
     fs::create_dir(dir).with_context(|| format!("can't create {dir:?}"))?;
     let open = || {
-        quorate_store::open(dir, Options { slack_percent: arguments.slack, ..Options::default() })
+        quorate_store::open(
+            dir,
+            Options {
+                slack_percent: arguments.slack,
+                index_headroom_bytes: arguments.headroom << 20,
+                ..Options::default()
+            },
+        )
     };
     let memory = |reader: &Reader| -> Result<String> {
         let process = reading("status", "RssAnon:")? * 1024.0 / keys as f64;

@@ -50,6 +50,8 @@ pub struct Options {
     /// How much more garbage the log may keep while the disk has three times that free, in percent of its records'
     /// sizes. It saves compaction's work, and slows a restart: see journal/store-under-puts.md.
     pub slack_percent: u32,
+    /// How much memory the index may take beyond 52 B a key. It spares a small index most of its resizes.
+    pub index_headroom_bytes: usize,
     /// Tells this server from others. A new store's identity starts with it, so that the store knows
     /// its own files when another's are mixed in. It is never a reason to refuse a store.
     pub owner: Option<u32>,
@@ -62,6 +64,7 @@ impl Default for Options {
             min_segment_bytes: 4 << 20,
             essential_bytes: 0,
             slack_percent: 60,
+            index_headroom_bytes: 0,
             owner: None,
         }
     }

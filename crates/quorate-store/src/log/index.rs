@@ -1,4 +1,4 @@
-//! The in-memory index: 44 bytes a key, in tables that are 86% to 93% full.
+//! The in-memory index: 44 bytes a key, in tables that are 86% to 93% full, apart from a fixed headroom.
 //!
 //! It holds a hash of each key and not the key. The hash is 96 bits of SipHash under a secret drawn at
 //! every open, so a client can't aim for a collision or crowd a table. Among 500 million keys, the
@@ -15,7 +15,7 @@ use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage;
 use siphasher::sip128::SipHasher13;
 
-use super::table::{self, Hash, OVERLAP, Table};
+use super::table::{self, Hash, OVERLAP, SLOT_BYTES, Table};
 
 /// The average that tables are split at. They then take from 3 to 13 MB.
 const KEYS_PER_TABLE: usize = 1 << 17;
@@ -92,6 +92,9 @@ pub struct Index {
     /// already in the processor's cache, and never while a table is resized.
     tables: RwLock<Vec<Table>>,
     keys: AtomicU64,
+    /// How many further keys the tables make room for in all. A small index then grows by half at a time, and not by
+    /// a twentieth.
+    headroom: usize,
 }
 
 type Writing<'a> = RwLockUpgradableReadGuard<'a, Vec<Table>>;
@@ -109,22 +112,6 @@ fn table_of(tables: &[Table], hash: Hash) -> &Table {
     &tables[route(hash, tables.len())]
 }
 
-/// Readers go on with the old table while the new one is built.
-fn resize(tables: &mut Writing, at: usize) {
-    let resized = tables[at].resized(tables[at].keys());
-    drop(tables.with_upgraded(|tables| std::mem::replace(&mut tables[at], resized)));
-}
-
-fn split_next(tables: &mut Writing) {
-    let bit = 1 << tables.len().ilog2();
-    let at = tables.len() - bit;
-    let [low, high] = tables[at].split(bit);
-    drop(tables.with_upgraded(|tables| {
-        tables.push(high);
-        std::mem::replace(&mut tables[at], low)
-    }));
-}
-
 fn prefetch(tables: &[Table], hashes: &[Hash]) {
     table::prefetch(hashes.iter().map(|&hash| (table_of(tables, hash), hash)));
 }
@@ -133,7 +120,34 @@ impl Index {
     pub fn new() -> Self {
         let hasher = SipHasher13::new_with_key(&rand::random());
         let tables = RwLock::new(vec![Table::default()]);
-        Self { hasher, tables, keys: AtomicU64::new(0) }
+        Self { hasher, tables, keys: AtomicU64::new(0), headroom: 0 }
+    }
+
+    /// Lets it take up to this many `bytes` more.
+    pub fn set_headroom(&mut self, bytes: usize) {
+        // A table keeps its share while the number of tables doubles.
+        self.headroom = bytes / 2 * 86 / 100 / SLOT_BYTES;
+    }
+
+    /// How many keys to make room for, in one of so many `tables` that has this many `keys`.
+    fn room(&self, keys: usize, tables: usize) -> usize {
+        keys + (keys / 2).min(self.headroom / tables)
+    }
+
+    /// Readers go on with the old table while the new one is built.
+    fn resize(&self, tables: &mut Writing, at: usize) {
+        let resized = tables[at].resized(self.room(tables[at].keys(), tables.len()));
+        drop(tables.with_upgraded(|tables| std::mem::replace(&mut tables[at], resized)));
+    }
+
+    fn split_next(&self, tables: &mut Writing) {
+        let bit = 1 << tables.len().ilog2();
+        let at = tables.len() - bit;
+        let [low, high] = tables[at].split(bit, |keys| self.room(keys, tables.len() + 1));
+        drop(tables.with_upgraded(|tables| {
+            tables.push(high);
+            std::mem::replace(&mut tables[at], low)
+        }));
     }
 
     #[inline]
@@ -216,11 +230,11 @@ impl Index {
             self.keys.fetch_add(grown.len() as u64, Relaxed);
             for table in grown.drain(..) {
                 if tables[table].is_crowded() {
-                    resize(&mut tables, table);
+                    self.resize(&mut tables, table);
                 }
             }
             if self.keys() as usize > tables.len() * KEYS_PER_TABLE {
-                split_next(&mut tables);
+                self.split_next(&mut tables);
             }
         });
     }
@@ -232,8 +246,8 @@ impl Index {
         let is_removed = tables[table].get(hash).is_some_and(|cell| cell.location == location)
             && tables.with_upgraded(|tables| tables[table].remove(hash, location));
         self.keys.fetch_sub(is_removed.into(), Relaxed);
-        if tables[table].is_sparse() {
-            resize(&mut tables, table);
+        if tables[table].is_sparse(self.room(tables[table].keys(), tables.len())) {
+            self.resize(&mut tables, table);
         }
         is_removed
     }
@@ -300,8 +314,9 @@ impl<'a> Loading<'a> {
 
     /// Gives the tables to the index, without the room that loading did not need.
     pub fn finish(self) {
-        let trim =
-            |table: Table| if table.is_sparse() { table.resized(table.keys()) } else { table };
+        let trim = |table: Table| {
+            if table.is_sparse(table.keys()) { table.resized(table.keys()) } else { table }
+        };
         let tables = Vec::from_iter(self.tables.into_iter().map(Mutex::into_inner).map(trim));
         self.index.keys.store(tables.iter().map(|table| table.keys() as u64).sum(), Relaxed);
         *self.index.tables.write() = tables;
@@ -408,7 +423,18 @@ mod tests {
 
     #[test]
     fn a_key_takes_at_most_52_bytes_and_survives_every_split() {
-        let index = Index::new();
+        assert_grows_within(0);
+    }
+
+    #[test]
+    fn headroom_stays_within_its_bytes_and_spares_most_resizes() {
+        assert!(assert_grows_within(32 << 20) * 3 < assert_grows_within(0));
+    }
+
+    /// Returns about how often a table was resized.
+    fn assert_grows_within(headroom: u64) -> usize {
+        let (mut index, mut sizes) = (Index::new(), std::collections::BTreeSet::new());
+        index.set_headroom(headroom as usize);
         let key =
             |n: u32| Key { namespace: Namespace([1; 8]), id: Id(u128::from(n).to_le_bytes()) };
         let record = |n: u32| (Fingerprint([0; 24]), Location(n.into()));
@@ -420,8 +446,14 @@ mod tests {
                 |(_, n)| record(*n),
                 |_, old| assert!(old.is_none()),
             );
-            assert!(index.bytes() <= 52 * u64::from(keys), "{} at {keys}", index.bytes());
+            assert!(
+                index.bytes() <= 52 * u64::from(keys) + headroom,
+                "{} at {keys}",
+                index.bytes()
+            );
+            sizes.insert(index.bytes());
         }
         assert!((0..1_500_000).all(|n| index.get(&key(n)) == Some(record(n))));
+        sizes.len()
     }
 }

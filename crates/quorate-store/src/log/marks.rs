@@ -142,9 +142,15 @@ impl Marks {
         let mut words = BTreeMap::<u64, Word>::new();
         for segment in &segments.order {
             let live = segment.live.lock();
-            for (position, state) in self.open(segment.name.first..segment.end()) {
-                if !live.is_released((position - segment.name.first) as usize) {
-                    words.entry(position / WORD).or_default().set(position, state);
+            let range = segment.name.first..segment.end();
+            for (&number, word) in self.words.range(range.start / WORD..=range.end / WORD) {
+                let own = range.start.max(number * WORD)..range.end.min((number + 1) * WORD);
+                let current = own.filter(|at| !live.is_released((at - range.start) as usize));
+                let mask = current.fold(0, |mask, at| mask | 1 << (at % WORD));
+                if (word.copied | word.accepted) & mask != 0 {
+                    let kept = words.entry(number).or_default();
+                    kept.copied |= word.copied & mask;
+                    kept.accepted |= word.accepted & mask;
                 }
             }
         }

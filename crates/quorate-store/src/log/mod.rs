@@ -99,7 +99,8 @@ pub struct Writer {
 }
 
 pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<State>, Writer)> {
-    let (state, retired) = recovery::recover(directory)?;
+    let (mut state, retired) = recovery::recover(directory)?;
+    state.index.set_headroom(options.index_headroom_bytes);
     let state = Arc::new(state);
     let appender = Appender::new(state.clone(), retired, options)?.into();
     let log = Arc::new(Log { state: state.clone(), appender, reclaimed: Condvar::new() });

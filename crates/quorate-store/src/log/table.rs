@@ -17,7 +17,7 @@ const EMPTY: u32 = u32::MAX;
 const WINDOW: usize = 8;
 /// How many searches overlap their waits for memory.
 pub const OVERLAP: usize = 64;
-const SLOT_BYTES: usize = size_of::<u32>() + size_of::<Cell>();
+pub const SLOT_BYTES: usize = size_of::<u32>() + size_of::<Cell>();
 
 /// A key, as the index knows it.
 #[derive(Clone, Copy, Default)]
@@ -185,8 +185,9 @@ impl Table {
         self.keys() * 100 > self.homes as usize * 93
     }
 
-    pub fn is_sparse(&self) -> bool {
-        (self.keys() + 1) * 100 < self.homes as usize * 86
+    /// Whether it is larger than room for so many `keys` needs.
+    pub fn is_sparse(&self, keys: usize) -> bool {
+        (keys + 1) * 100 < self.homes as usize * 86
     }
 
     /// A copy with room for `keys`, which must be no fewer than it has.
@@ -194,11 +195,11 @@ impl Table {
         self.subset(keys, |_| true)
     }
 
-    /// The keys whose [route](Hash::route) lacks `bit`, and those whose route has it.
-    pub fn split(&self, bit: usize) -> [Self; 2] {
+    /// The keys whose [route](Hash::route) lacks `bit`, and those whose route has it. Each gets the `room` for its count.
+    pub fn split(&self, bit: usize, room: impl Fn(usize) -> usize) -> [Self; 2] {
         [0, bit].map(|side| {
             let is_taken = |hash: Hash| hash.route() & bit == side;
-            self.subset(self.slots().filter(|(hash, _)| is_taken(*hash)).count(), is_taken)
+            self.subset(room(self.slots().filter(|(hash, _)| is_taken(*hash)).count()), is_taken)
         })
     }
 
@@ -292,11 +293,11 @@ mod tests {
                     prop_assert!(table.remove(hash, old));
                 }
                 if step == 1000 {
-                    let [even, _] = table.split(1);
+                    let [even, _] = table.split(1, |keys| keys);
                     table = even;
                     model.retain(|(_, rest), _| rest % 2 == 0);
                 }
-                if table.is_crowded() || table.is_sparse() {
+                if table.is_crowded() || table.is_sparse(table.keys()) {
                     table = table.resized(table.keys());
                 }
             }
