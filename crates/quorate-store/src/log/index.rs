@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
+use prefetch_index::prefetch_index;
 use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage;
 use siphasher::sip128::SipHasher13;
@@ -19,6 +20,9 @@ use super::table::{self, Hash, OVERLAP, SLOT_BYTES, Table};
 
 /// The average that tables are split at. They then take from 3 to 13 MB.
 const KEYS_PER_TABLE: usize = 1 << 17;
+
+/// How many records before its use a loader asks for a piece of memory.
+const AHEAD: usize = 12;
 
 /// How many segments can be open.
 pub const MAX_SEGMENTS: usize = 1 << 17;
@@ -339,7 +343,9 @@ impl Loader<'_> {
     pub fn push(&mut self, key: &Key, fingerprint: Fingerprint, location: Location, label: u32) {
         let hash = self.loading.index.hash(key);
         let table = route(hash, self.waiting.len());
-        self.waiting[table].push(Waiting { hash, record: (fingerprint.0, location), label });
+        let waiting = &mut self.waiting[table];
+        waiting.push(Waiting { hash, record: (fingerprint.0, location), label });
+        prefetch_index(&*waiting, waiting.len() + 1);
     }
 
     /// Puts what was pushed in the tables. Of a key's locations the greatest stays, and the others
@@ -358,9 +364,12 @@ impl Loader<'_> {
                 if table.keys() == 0 {
                     *table = table.resized(self.loading.share(at));
                 }
-                for run in waiting.chunks(OVERLAP) {
-                    table::prefetch(run.iter().map(|one| (&*table, one.hash)));
-                    for &Waiting { hash, record, label } in run {
+                // Each record's tags and then its cells are on their way while earlier records are stored.
+                for step in 0..waiting.len() + 2 * AHEAD {
+                    let behind = |steps| waiting.get(step.checked_sub(steps)?);
+                    behind(0).inspect(|one| table.prefetch_tags(one.hash));
+                    behind(AHEAD).inspect(|one| table.prefetch_cells(one.hash));
+                    if let Some(&Waiting { hash, record, label }) = behind(2 * AHEAD) {
                         let loser = table.offer(hash, record, |old| old > record.1);
                         losers.extend(loser.map(|loser| (loser, label)));
                         if table.is_crowded() {

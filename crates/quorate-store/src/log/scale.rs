@@ -1,7 +1,7 @@
 //! Measures the opening of a store that is too large to write: its segments have only summaries.
 //!
 //! ```sh
-//! DIR=new-directory KEYS=250000000 cargo test --release -p quorate-store --lib scale -- --ignored --nocapture
+//! DIR=new-directory KEYS=250000000 OVERWRITES=250000000 cargo test --release -p quorate-store --lib scale -- --ignored --nocapture
 //! ```
 
 use std::borrow::Cow;
@@ -37,7 +37,7 @@ fn key(number: u64) -> Key {
 }
 
 /// The space of the segments' frames is left as holes in their files.
-fn write(dir: &str, keys: u64) {
+fn write(dir: &str, keys: u64, overwrites: u64) {
     let (state, _) =
         recovery::recover(&Arc::new(Directory::open(dir.as_ref(), None, false).unwrap())).unwrap();
     let state = Arc::new(state);
@@ -45,10 +45,11 @@ fn write(dir: &str, keys: u64) {
     let (signer, signature) = (PublicKey([0; 32]), Signature([0; 64]));
     let header = Header { ballot: Ballot::first_of(Era::FIRST), ..Header::default() };
     let proof = Proof { signer, signature, path: Path::default() };
-    for first in (0..keys).step_by(SEGMENT as usize) {
+    for first in (0..keys + overwrites).step_by(SEGMENT as usize) {
         let segment = state.segments.read().order.last().unwrap().clone();
         let (mut summary, mut length) = (Summary::default(), segment.length());
-        for number in first..keys.min(first + SEGMENT) {
+        for number in first..(keys + overwrites).min(first + SEGMENT) {
+            let number = if number < keys { number } else { rand::random_range(0..keys) };
             let (header, fingerprint) = (Cow::Borrowed(&header), Fingerprint([1; 24]));
             let record = RecordRef::with_proof(key(number), header, fingerprint, &[0; 344], &proof);
             summary.push(&record, length as u32);
@@ -56,7 +57,7 @@ fn write(dir: &str, keys: u64) {
             length += STORED;
         }
         segment.extend(&summary, length);
-        state.index.count(summary.entries.len() as u64);
+        state.index.count(keys.saturating_sub(first).min(SEGMENT));
         state.end.store(segment.end(), Release);
         appender.seal(Claim::Ordinary).unwrap();
         segment.summarize(|| segment.end()).unwrap();
@@ -66,12 +67,12 @@ fn write(dir: &str, keys: u64) {
 }
 
 #[test]
-#[ignore = "a measurement, which takes 56 B of disk and 50 B of memory a key"]
+#[ignore = "a measurement, which takes 88 B of disk a record and 50 B of memory a key"]
 fn open_from_summaries() {
     let variable = |name| std::env::var(name).expect(name);
     let (dir, keys): (_, u64) = (variable("DIR"), variable("KEYS").parse().unwrap());
     fs::create_dir(&dir).unwrap();
-    write(&dir, keys);
+    write(&dir, keys, std::env::var("OVERWRITES").map_or(0, |it| it.parse().unwrap()));
     for file in fs::read_dir(&dir).unwrap() {
         fadvise(File::open(file.unwrap().path()).unwrap(), 0, None, Advice::DontNeed).unwrap();
     }

@@ -171,6 +171,24 @@ impl Table {
         true
     }
 
+    /// Brings into the processor's cache the tags at the key's home.
+    #[inline]
+    pub fn prefetch_tags(&self, hash: Hash) {
+        let (tags, at) = (self.columns().0, home(hash.tag, self.homes));
+        prefetch_index(tags, at);
+        prefetch_index(tags, at + 2 * WINDOW - 1);
+    }
+
+    /// The same for its cell, or for the first of those that inserting it would shift. It reads the tags.
+    #[inline]
+    pub fn prefetch_cells(&self, hash: Hash) {
+        let (tags, cells) = self.columns();
+        let at = self.first_slot(tags, hash.tag);
+        let later = tags[at..].iter().take(2 * WINDOW);
+        let shifted = later.take_while(|&&tag| tag != EMPTY && tags[at] != hash.tag).count();
+        (at..=at + shifted + 1).for_each(|at| prefetch_index(cells, at));
+    }
+
     /// Adds room after the last home.
     fn spill(&mut self) {
         let (tags, cells) = self.columns();
