@@ -114,6 +114,7 @@ impl Config {
             scrub_bytes_per_second,
             essential_bytes,
             slack_percent: self.tuning.log_slack_percent,
+            least_slack_bytes: if self.tuning.log_slack_percent > 0 { 128 << 20 } else { 0 },
             index_headroom_bytes: 48 << 20,
             owner,
             ..Default::default()

@@ -64,6 +64,9 @@ struct Arguments {
     /// Garbage that the log may keep on a roomy disk, in percent
     #[arg(long, default_value_t = Options::default().slack_percent)]
     slack: u32,
+    /// Garbage that it may keep in any case, in MiB
+    #[arg(long, default_value_t = 0)]
+    least_slack: u64,
     /// Memory that the index may take to grow into, in MiB
     #[arg(long, default_value_t = 0)]
     headroom: usize,
@@ -300,6 +303,7 @@ fn main() -> Result<()> {
             dir,
             Options {
                 slack_percent: arguments.slack,
+                least_slack_bytes: arguments.least_slack << 20,
                 index_headroom_bytes: arguments.headroom << 20,
                 ..Options::default()
             },

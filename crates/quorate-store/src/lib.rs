@@ -50,6 +50,8 @@ pub struct Options {
     /// How much more garbage the log may keep while the disk has three times that free, in percent of its records'
     /// sizes. It saves compaction's work, and slows a restart: see journal/store-under-puts.md.
     pub slack_percent: u32,
+    /// It may keep this much in any case, on the same terms. A small store that is written fast then moves almost nothing.
+    pub least_slack_bytes: u64,
     /// How much memory the index may take beyond 52 B a key. It spares a small index most of its resizes.
     pub index_headroom_bytes: usize,
     /// Tells this server from others. A new store's identity starts with it, so that the store knows
@@ -64,6 +66,7 @@ impl Default for Options {
             min_segment_bytes: 4 << 20,
             essential_bytes: 0,
             slack_percent: 60,
+            least_slack_bytes: 0,
             index_headroom_bytes: 0,
             owner: None,
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use quorate_protocol::storage::{Commit, Storage};
 use rustix::io::Errno;
 
-use super::budget::{self, Pressure};
+use super::budget::{self, Pressure, Slack};
 use super::dropper::Orders;
 use super::frame::{Checkpoint, Frame, Meta};
 use super::index::{MAX_OFFSET, MAX_SEGMENTS};
@@ -50,7 +50,7 @@ pub struct Appender {
     /// How long a segment should be in a store of this size, if its checkpoint is short.
     pub segment_bytes: u64,
     min_limit: u64,
-    pub slack_percent: u32,
+    pub slack: Slack,
     /// Whether compaction was due when it last chose a segment.
     pub was_due: bool,
     /// The size that the reserve's part for essential commits grows to, however small the store is.
@@ -149,7 +149,7 @@ impl Appender {
             allocated: active.length(),
             checkpoint_bytes: notes + marks,
             segment_bytes: 0,
-            slack_percent: options.slack_percent,
+            slack: Slack { percent: options.slack_percent, least_bytes: options.least_slack_bytes },
             was_due: false,
             min_limit: options.min_segment_bytes,
             with_headroom: options.essential_bytes.min(capacity / HEADROOM_SHARE),
@@ -186,10 +186,12 @@ impl Appender {
     }
 
     /// Segments grow with the store, so that a small store wastes little and a large one has few
-    /// files.
+    /// files. They also grow with the slack that a small one has taken, since each costs seven syncs.
     pub fn set_limits(&mut self) {
         let live = self.state.segments.read().live_bytes();
-        self.segment_bytes = (live / 32).max(self.min_limit).min(MAX_SEGMENT_BYTES);
+        let slack = self.state.segments.read().disk_bytes().saturating_sub(live + live / 2);
+        let for_slack = slack.min(self.slack.least_bytes) / 8;
+        self.segment_bytes = (live / 32).max(for_slack).max(self.min_limit).min(MAX_SEGMENT_BYTES);
         let for_essentials = (live / 256).min(MAX_FOR_ESSENTIALS).max(self.min_limit);
         self.room.drop_spares_beyond(self.most_spares());
         self.room.resize(self.segment_bytes, for_essentials, self.with_headroom);

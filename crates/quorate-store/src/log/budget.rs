@@ -25,6 +25,13 @@ const FREE_PER_SLACK: u64 = 3;
 /// On a disk that is nearly full, a segment is worth moving if at most this much of its records is.
 pub const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
 
+/// The garbage that a log may keep beyond its budget: a share of its records' sizes, or some bytes if that is more.
+#[derive(Clone, Copy)]
+pub struct Slack {
+    pub percent: u32,
+    pub least_bytes: u64,
+}
+
 /// How badly compaction is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
@@ -57,7 +64,7 @@ pub fn burst(segments: usize) -> usize {
 }
 
 /// The pressure from the log's budget alone, on a disk that has `free` bytes. It lasts longer if it `was_due`.
-pub fn pressure(state: &State, slack_percent: u32, free: u64, was_due: bool) -> Pressure {
+pub fn pressure(state: &State, slack: Slack, free: u64, was_due: bool) -> Pressure {
     let segments = state.segments.read();
     let keys = state.index.keys() as usize;
     let summaries = summary::size(keys, Form::Record) + (keys * super::listing::ROW) as u64;
@@ -68,8 +75,8 @@ pub fn pressure(state: &State, slack_percent: u32, free: u64, was_due: bool) -> 
     // An earlier release's segments should go soon after a rotation.
     let is_upgrading =
         segments.order.iter().any(|it| it.form() == Form::Record && it.live_size() > 0);
-    let slack_percent = if is_upgrading { 0 } else { slack_percent };
-    let slack = (allowed * f64::from(slack_percent) / 100.0).min((free / FREE_PER_SLACK) as f64);
+    let wanted = (allowed * f64::from(slack.percent) / 100.0).max(slack.least_bytes as f64);
+    let slack = if is_upgrading { 0.0 } else { wanted.min((free / FREE_PER_SLACK) as f64) };
     let count = segments.order.len();
     let burst = if was_due { used * burst(count) as f64 / count as f64 } else { 0.0 };
     match (used - slack) / allowed {

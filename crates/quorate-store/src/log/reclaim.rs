@@ -113,8 +113,8 @@ fn next_move(appender: &Appender) -> usize {
 }
 
 fn pressure(state: &State, appender: &Appender) -> Pressure {
-    let Appender { room, slack_percent, was_due, .. } = appender;
-    room.pressure().max(budget::pressure(state, *slack_percent, room.free, *was_due))
+    let Appender { room, slack, was_due, .. } = appender;
+    room.pressure().max(budget::pressure(state, *slack, room.free, *was_due))
 }
 
 /// What it costs to free a byte of `segment`. Unless space is short, an old segment's garbage counts for more, since a young one's
@@ -189,7 +189,7 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
         return Some(newest.clone());
     }
     let is_roomy = pressure < Pressure::Low
-        && appender.slack_percent > 0
+        && appender.slack.percent > 0
         && appender.room.free > segments.disk_bytes();
     let is_due = |segment: &Segment| {
         is_worth_compacting(segment, pressure, appender) || must_purge(state, segment, is_roomy)

@@ -441,3 +441,26 @@ fn a_burst_of_compaction_keeps_its_files_for_new_segments_until_the_disk_fills_o
         model.check(&store.reader);
     });
 }
+
+#[test]
+fn a_small_log_takes_its_least_slack_and_gives_it_back() {
+    const KEYS: u64 = 1024;
+    on_a_small_disk("size=32m", |disk| {
+        let small =
+            Options { min_segment_bytes: 64 << 10, least_slack_bytes: 4 << 20, ..options() };
+        let mut store = quorate_store::open(disk.join("store"), small).unwrap();
+        let (mut model, author) = (Model::default(), Author::default());
+        for _ in 0..300 {
+            let keys = rand::seq::index::sample(&mut rand::rng(), KEYS as usize, 64);
+            model.commit(&mut store, &writes(&author, keys.iter().map(|n| n as u64), 344));
+        }
+        let beyond_budget = || store.reader.stats().disk_bytes.saturating_sub(KEYS * 900);
+        eventually(|| beyond_budget() <= 4 << 20);
+        // Segments that have no current record go in any case.
+        assert!(beyond_budget() > 1 << 20, "{}", beyond_budget());
+        let free = statvfs(disk).map(|it| it.f_bavail * it.f_frsize).unwrap();
+        fs::write(disk.join("another's"), vec![1; free as usize - (256 << 10)]).unwrap();
+        eventually(|| beyond_budget() <= 2 << 20 && !store.reader.space().is_full);
+        model.check(&store.reader);
+    });
+}
