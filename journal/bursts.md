@@ -46,3 +46,16 @@ One profile put a commit of 450 records at 0.85 µs each, in memory: 68 ns to en
 Checksums by block, entries encoded as arrays and a cheaper hash in the plan took 2 to 15% off, in four rounds of two builds at once. The rest is mostly waits for memory.
 
 While a log grows, its largest cost on a virtual machine is none of these. The first touch of each new page of the page cache took 16% of the replicas' time under `SET`s, until compaction began to supply spares.
+
+## Small stores
+
+A store of a few thousand accounts is rewritten every few seconds, in segments of 4 MiB that each cost seven syncs. Compaction was a sixth of a replica's time under payments. So a store may now keep 128 MiB of slack however small it is, and its segments grow to 16 MiB as it does.
+And a growing index resized each table for every twentieth more keys, which was a fifth of the disk thread's time under transfers. It now makes room for up to half more, within 48 MiB in all. **Neither helps a large store.**
+
+| Each pair at once, with `measure` | Without | With |
+|---|---|---|
+| 40,000 keys of 600 B at Zipf 0.8 and 30,000 writes a second, on disk: commits' and compaction's µs | 2.49, 1.44 | 2.21, 0.50 |
+| The same: bytes written for a write | 1,559 | 1,015 |
+| Loading a million keys, in memory: commits' µs, in two runs | 1.54, 1.73 | 1.35, 1.06 |
+
+A large index still copies each key about seventeen times as it grows, into new pages. Reusing the last table's memory would save the page faults, but would wear down its huge pages.

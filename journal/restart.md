@@ -55,3 +55,12 @@ One run of `bench/capacity` on a quiet machine, with 100 million keys and 80 mil
 with a cold cache. The new loader took 19.3 s, the old one 35.1 s, and the new one again 21.1 s. The format is unchanged.
 
 The process then had 40.8 B a key, of which the index was 38.2 B. An earlier run, with the old loader, ended at 40 B.
+
+## On all cores
+
+The target became 500 million keys in 40 s on eight cores. Six threads were the most, for their memory. A store now gets two for each core, and one for every ten million keys at most, but never fewer than before.
+
+The measurement in `log/scale.rs` now also takes overwrites. With 50 million keys and 45 million overwrites, in memory on a crowded machine, a third of the loaders' time waited for the index's cells, and an eighth for the stores that sort entries by table.
+Each loader now asks for a record's tags, and later its cells, while it stores earlier records. It also asks for the next place in each table's queue. Beside the old loader that took 24 s of CPU against 25, which is within the noise, though the sorting's share halved. The rest is misses of the TLB.
+
+That is 250 ns an entry. So 500 million keys with as much garbage would take 240 s of CPU, or 30 s on eight cores, **if the disk reads their 65 GB of summaries at 2.2 GB/s.** That size was not run. The largest was 100 million keys with no garbage, on ten threads: 32 s of CPU, and 10.4 s on eight cores that other work shared.
