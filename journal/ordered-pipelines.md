@@ -89,7 +89,7 @@ Mixed waves then locked the keys that they only read, once those were over 32, a
 | Change | Why |
 |---|---|
 | A wave's many reads are only prepared and validated, and no longer written twice | They were five sixths of its writes |
-| A wave tells the client how large its connection's values are | It spares the two rounds |
+| A wave tells the client how large its connection's values are | It spares the two rounds. Other transactions did so at first, and a `DEL` of 200 large values after one small `SET` then read them all at once |
 | A wave counts each key once, against the window and against its size | A pipeline that went round 200 keys was cut every 256 commands, and wrote all of them each time |
 | A wave may write 1 MiB of values | 200 collections of 2 KiB passed 256 KiB, so such waves failed and were halved until they had a command for each key |
 

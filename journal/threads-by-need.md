@@ -14,7 +14,7 @@ Each kind may take half of the cores. CPU time is the signal, and not the time t
 The age of input [decides whether a write was given up](given-up-writes.md), and each thread's heartbeat bounds that only for its own sockets. So a connection keeps its old thread's bound until the new one has polled its socket.
 
 **Keys** are split in twelve shares for reads and twelve for writes. A *helper* is one more client, which is opened when it is first needed and has its sessions before it gets a share. Reads go first, since they may run anywhere.
-Transactions and scripts stay with the first client, which merges those of a hot key. So a busy home first sheds everything else.
+Transactions and scripts that may write stay with the first client, which merges those of a hot key. So a busy home first sheds everything else.
 
 A write that moves may meet an earlier one of its key on the old client. The two are then rivals for a moment, as on two gateways. No promise rests on one client: a connection has one operation in flight for a key, and cutoffs are checked in the record.
 
@@ -31,4 +31,13 @@ A write that moves may meet an earlier one of its key on the old client. The two
 
 ## Measurements
 
-None yet.
+The machine was never quiet enough for a thread to get 85% of a core, so no gain in throughput has been measured. The mechanism was run with a lower threshold instead.
+
+| Threshold | Load | Result |
+|---|---|---|
+| 41% | redis-benchmark: 200,000 `INCR`s on 200 connections, and 3,000,000 pipelined `GET`s | Connections moved about twenty times among three threads, and a helper took every share and gave them back. The counters' sum was exact |
+| 6% | The wallet's mix and payments beside a liar, ordered and not | Shares moved under load, and no answer was wrong |
+
+The first run also showed that ordered `GET`s stayed on the first client, since their waves are transactions. One that only reads now goes where a get would.
+
+A client tells its CPU time ten times a second. Looks of 250 ms would have seen a full thread as 80% and 120% in turn, and never twice as full, so clients are looked at every 500 ms.

@@ -1,6 +1,6 @@
 //! The gateway's clients of the cluster.
 //!
-//! The first runs all transactions, and for as long as its thread keeps up everything else. More cost more CPU for each
+//! The first runs all transactions that may write, and for as long as its thread keeps up everything else. More cost more CPU for each
 //! operation, since each has its own sessions and batches. So a *helper* takes over a share of the gets, and then of the
 //! other commands on one key, only while a thread is fully busy. See journal/threads-by-need.md.
 

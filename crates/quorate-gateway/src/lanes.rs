@@ -389,7 +389,6 @@ impl<S: Store> Lanes<S> {
 
     fn prepare(&self, transaction: &mut Transaction, due: Instant, received: Received) {
         transaction.order = Some((self.judge(due), received));
-        transaction.expected_bytes = Some(self.window.size() as u32);
         self.unsettled.iter().for_each(|it| transaction.settle_first(it.clone()));
     }
 

@@ -27,9 +27,15 @@ impl Resources {
     }
 
     /// The client for one step of a call. A later step must ask again, since the credential may have been
-    /// replaced. All calls go to one client, which merges the transactions that wait for a hot key.
+    /// replaced. All calls that may write go to one client, which merges the transactions that wait for a hot key.
     pub(crate) fn client(&self) -> Client {
         self.clients.borrow().all[0].clone()
+    }
+
+    /// The same for a call that only reads, which any client can serve. It goes where a get of `key` would.
+    pub(crate) fn reader_until(&self, key: &[u8], deadline: Instant) -> Client {
+        let clients = self.clients.borrow();
+        clients.at(clients.place(key, false)).with_timeout(deadline - Instant::now()).uncertified()
     }
 
     pub(crate) fn client_until(&self, deadline: Instant) -> Client {

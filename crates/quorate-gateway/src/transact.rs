@@ -85,7 +85,13 @@ pub(crate) async fn settle_all(
 
 pub(crate) fn pager(transaction: &Transaction, resources: &Resources, deadline: Instant) -> Pager {
     let expected = transaction.expected_bytes.map(|bytes| bytes as usize);
-    Pager::new(&resources.client_until(deadline).expecting(expected))
+    let client = match transaction.keys().next() {
+        Some(key) if !transaction.may_write() && !transaction.locks() => {
+            resources.reader_until(key, deadline)
+        }
+        _ => resources.client_until(deadline),
+    };
+    Pager::new(&client.expecting(expected))
         .divisible(transaction.is_merged || transaction.spares_locks)
 }
 

@@ -76,7 +76,7 @@ pub(crate) struct Transaction {
     pub(crate) is_wave: bool,
     /// Whether it fails where a snapshot would lock the keys that keep changing. A merged one always does.
     pub(crate) spares_locks: bool,
-    /// How large its connection's recent values were. That spares the rounds which would learn it.
+    /// In a wave, how large its connection's recent values were. That spares the rounds which would learn it.
     pub(crate) expected_bytes: Option<u32>,
     /// Whether it has absorbed an `EXEC`.
     has_exec: bool,

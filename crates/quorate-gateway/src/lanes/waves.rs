@@ -30,13 +30,14 @@ const MOST_SCRIPTS: usize = 128;
 pub(super) struct Waves {
     /// The most members of a wave. One that fails halves it, and each success adds a quarter.
     most: usize,
+    has_failed: bool,
     /// The time that a call is thought to need. Only one that runs out of time raises it.
     needed: Duration,
 }
 
 impl Default for Waves {
     fn default() -> Self {
-        Self { most: usize::MAX, needed: Duration::ZERO }
+        Self { most: usize::MAX, has_failed: false, needed: Duration::ZERO }
     }
 }
 
@@ -157,6 +158,8 @@ impl<S: Store> Lanes<S> {
         let received = Received { at: writes.next_back().unwrap_or(earliest).at, ..earliest };
         let due = wave.members.iter().map(|id| self.due(*id)).min()?;
         self.prepare(&mut transaction, due, received);
+        // Its commands would have been started on the same guess. The last wave may have failed for its values' sizes.
+        transaction.expected_bytes = (!self.waves.has_failed).then(|| self.window.size() as u32);
         let may_update = transaction.may_update();
         for &id in &wave.members {
             self.steps[id].tickets().for_each(|ticket| ticket.transact(may_update));
@@ -185,6 +188,7 @@ impl<S: Store> Lanes<S> {
     /// Ends the members of a wave, or has them start again.
     pub(super) fn end_wave(&mut self, Wave { members, .. }: Wave, found: Found, now: Instant) {
         let mut left = &members[..];
+        self.waves.has_failed = found.is_err();
         match found {
             Ok(Done::Reply(Reply::Array(replies))) => {
                 let mut replies = replies.into_iter();
