@@ -71,6 +71,12 @@ The last figure for payments is from the trial that follows. Taking in and showi
 
 It was also tried that a put which waits alone watches nothing. That left one or two fetches a second. But the tests and the simulator reach absorption mostly with one waiter, so they would have stopped testing it.
 
+Two more kinds of packet came to light in the same way.
+
+- **Votes that are left behind.** A client with no operation under way sends its last votes unasked, since it may be about to exit. Once attempts moved in step, a gateway had none for an instant after most batches. Light payments then sent a replica 0 to 165 such messages a second, among about 400 turns.
+  Waiting a moment would fail a command that exits at once. The test should be whether any caller is left, which the client's state machine does not know.
+- **Turns that are left.** A payment's `Leave` went out with the next lookup's time, and with an empty lookup. [Sending it with the writes beside it](../experiments/leaves-with-the-writes.patch) passes its test. But payments had meanwhile come to leave a third as many turns, and two runs showed no gain beyond the noise.
+
 ## Codecs and hashes
 
 | Change | Gain |
@@ -92,7 +98,7 @@ A write of 300 B takes nine blocks of SHA-256: six for its ciphertext, two for i
 | 16,384 | 9,541 | 9,586 | 8,126 | 7,288 | 3,126 |
 
 Taking turns would save 0.7% of a replica, and lanes 4% of a whole `SET`, both by calculation.
-No well-kept library hashes messages of any length in lanes. `hashtree` takes only 64 B, and aws-lc has no such code. `tape-sha256` is young, has no audit, and would run unsafe code on lengths that clients choose, under every fingerprint. So it stays out.
+No well-kept library hashes messages of any length in lanes. `hashtree` takes only 64 B, and aws-lc has no such code. `tape-sha256` is young, has no audit, and would run unsafe code on lengths that clients choose, under every fingerprint. So it stays out. An earlier trial of it, in [the tuning patch](../experiments/tuning-after-0.4.0.patch), saved 1 to 7% of the servers' CPU on puts.
 
 ## Signatures
 

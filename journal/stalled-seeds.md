@@ -202,3 +202,10 @@ These ran after [the fixes of an absent key's horizon](bugs/erasure-outruns-its-
 | 30,000 from 57300000, with `--model` | None |
 
 All five are stalls, and fail with the same message on 0.4.1. None was traced.
+
+## Seed 217 with `--eras`, on 662177c6
+
+It was traced and not fixed. After two restores, one member was lost, and another had yet to end its comparison in the hostile namespace. A liar showed a copy of an old write there, of a key that both honest voters lacked.
+"Absent" was current. But one honest voter held it as final and the other only as accepted, so it was not decided, and that namespace has no writer to decide it. The lost member waited for that key, and stayed lost in the other namespace too.
+
+It is another way in which [a liar holds up a merge that needs it](#what-stayed). `status` names the key on the voter, but gives only `following`, with no member, on the lost one.
