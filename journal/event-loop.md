@@ -68,3 +68,8 @@ If the runtime directory is on a disk, a snapshot could roll the marker back tog
 would look proven. So the file also holds a hash of the kernel's boot id, and another boot's marker counts as none.
 Restoring both directories within one boot, or a virtual machine with its memory, still defeats it, and that replica then
 counts among the f liars.
+
+## Stale timers
+
+The timer was set only when the deadline moved earlier, so a deadline that was put off still woke the loop. Those were 38 of about 1,100 wake-ups of a replica under a light wallet, and a wake-up with cold caches costs far more than setting the timer.
+It is now set again once it is both early and within 20 ms. The gain was not measured apart. Leaving peers' sockets and lazy timers for a client's next packet was estimated at 2 to 4% of a light load, and was not built, since it would slow repair.

@@ -116,3 +116,18 @@ impl Poller {
         Ok(())
     }
 }
+
+#[test]
+fn a_deadline_that_has_been_put_off_wakes_nobody() {
+    let mut poller = Poller::new().unwrap();
+    let mut wait = |time, is_woken| {
+        let now = Instant::now();
+        if is_woken {
+            poller.waker().wake();
+        }
+        poller.wait(now, Some(now + time), |_, _| {}).unwrap();
+        now.elapsed()
+    };
+    wait(NEAR / 2, true);
+    assert!(wait(5 * NEAR, false) >= 5 * NEAR);
+}
