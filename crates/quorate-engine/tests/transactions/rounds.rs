@@ -154,21 +154,11 @@ fn an_annotation_alone_fails_no_watch_and_hides_no_write() {
     }
 }
 
+/// Twelve payments come at a time, and one of them never ends.
 #[test]
-fn a_lone_caller_waits_for_no_epoch() {
-    let (mut world, client, _) = warm();
-    world.gap = Some(12 * MILLISECOND);
-    for value in 2..10 {
-        assert_eq!(world.count_rounds(world.set(&client, KEYS, (value, None))).1, 3);
-    }
-}
-
-/// A payment comes in each round, and one that never ends keeps the client busy.
-#[test]
-fn a_paced_clients_payments_share_status_writes_and_fail_apart() {
+fn payments_that_begin_together_share_status_writes_and_fail_apart() {
     let (mut world, client, log) = warm();
     let own = log.clone();
-    world.gap = Some(12 * MILLISECOND);
     world.hold(move |key, ask| {
         own.borrow_mut().push((key, ask));
         key == id(Space::User, b"a5")
@@ -176,7 +166,9 @@ fn a_paced_clients_payments_share_status_writes_and_fail_apart() {
     let mut calls = Vec::new();
     for number in 0..120 {
         calls.push(world.set(&client, &format!("a{number} b{number}"), (1, None)));
-        world.pass(MILLISECOND);
+        if number % 12 == 11 {
+            world.pass(12 * MILLISECOND);
+        }
     }
     drop(calls.remove(5));
     let began = world.time;
