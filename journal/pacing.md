@@ -80,6 +80,13 @@ A payment has two signed rounds, and a busy merchant's waits for the attempt bef
 
 With so many, some round is nearly always under way, so lulls are rare.
 
+**Votes are left behind too often.** A client with no job sends its last batches' votes to the members, since it may be about to exit. Paced attempts move in step, so it has none for an instant after most signed batches.
+Under light payments one replica got up to 165 such packets a second, among about 400 wake-ups. That is not fixed. A delay would lose the votes of a command that exits, so the executor must say whether a caller will still be waiting once these results are in.
+
+## The sweeps
+
+After the last change, 2,500 new seeds passed, and 999 of 1,000 with eras. In seed 313757, two keys' prepares filled different members' queues, which is a known stall.
+
 ## The first design: token buckets
 
 Each group had two buckets of four tokens. One token came with 4 ms times the root of the number of groups, or with 384 operations. A token to sign came with 14.5 ms, or 256 writes. Both times grew with queueing. It is in `experiments/tuning-after-0.4.0.patch`, and the two patches named below apply on top of that.
