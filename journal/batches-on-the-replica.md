@@ -125,3 +125,12 @@ These are shares of a saturated `SET`, afterwards.
 | Decoding | 2.4% | One copy into memory that stays for up to ten seconds, and so is cold |
 
 At light load no function of these has over 1%. Each turn begins with cold caches, so only fewer turns help.
+
+## Checks
+
+`acceptor/tops/tests.rs` compares the table with one that forgets nothing, also at a size that needs several slices, which no simulated run reaches. The 28 mutants that were moved, added or near the change are caught. One escaped at first, since the sweep repeated the rule for when a top may leave.
+
+| New seeds, on f20634ec | Failed |
+|---|---|
+| 5,000 from 61000000 | None |
+| 1,500 from 61100000, with `--eras` | 61100435, in which a switch did not end. A newcomer waited for two undecided keys of the hostile namespace. It was not traced further |
