@@ -5,7 +5,7 @@ All figures are from four cores of a machine whose load average was 80 to 200, w
 ## Where it went
 
 With 1,000 unpipelined connections of the wallet's mix, the serving threads took 30 µs of the gateway's 50: 14 in the kernel and 16 outside it. A call made 2.7 system calls and 0.15 context switches, so neither had much to give.
-The profile was flat, but in a telling way. Each function that was the first to touch some line of memory had 0.3 to 0.5 µs, however short it was. A connection has two turns for a call, and each read about fifty lines in thirty allocations, one after the other.
+The profile was flat, but in a telling way. Each function that was the first to touch some line of memory had 0.3 to 0.5 µs, however short it was. A connection has two turns for a call, and by the code each read some thirty allocations, one after the other.
 
 Two suspects were innocent. The poll for closes and its lock come once for each read that holds a write, and took under 0.5% of the gateway under pipelined `SET`s. A write's place in the line took about as much.
 

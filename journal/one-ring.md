@@ -28,6 +28,8 @@ One test of real processes then showed that a wave of `ERASE k` and a script on 
 By itself, no CPU that could be measured. Side by side, the thread that serves connections took 15.6 µs for an unpipelined call before and 16.1 after, and 2.0 and 2.1 for a pipelined get. The guess had been that fewer queues mean fewer misses of the cache.
 But most misses were [elsewhere](cost-of-a-command.md).
 
+It removed only 300 lines. With the hubs, the threads and the homes' new parts, the gateway has grown from 16,100 lines to 17,200, without its tests.
+
 It gained in behaviour, since each rule now holds in both modes. A shared ordered connection whose transactions take 800 ms fails under half of its payments, like an unordered one. A short ordered pipeline on a slow cluster ends within one timeout.
 
 ## What must wait for the engine
