@@ -20,6 +20,14 @@ Two suspects were innocent. The poll for closes and its lock come once for each 
 
 A hub's task yields once before it hands over reads. Tokio runs a task that was just woken next, so it would otherwise take them one by one. Writes go at once, since another thread's later write must follow them.
 
+One last run had f = 3 and three liars. These are the serving threads' µs a call outside the kernel and inside it, before all of these changes and after. The library's queue and the allocator changed meanwhile too.
+
+| Load | Before | After |
+|---|---|---|
+| The wallet on 1,000 connections | 24.8 and 18.3 | 17.1 and 19.0 |
+| Pipelined gets | 3.1 and 0.4 | 3.2 and 0.4 |
+| Pipelined `SET`s. The first build failed many, so its figure is too high | 13.5 and 2.5 | 6.3 and 0.8 |
+
 ## Naps
 
 While the client paces its batches, they leave on the milliseconds of the wall clock. So a thread that starts over 3,000 operations a second looks at its sockets only just before each. A result wakes it at once.

@@ -93,7 +93,7 @@ Mixed waves then locked the keys that they only read, once those were over 32, a
 | A wave counts each key once, against the window and against its size | A pipeline that went round 200 keys was cut every 256 commands, and wrote all of them each time |
 | A wave may write 1 MiB of values | 200 collections of 2 KiB passed 256 KiB, so such waves failed and were halved until they had a command for each key |
 
-The first two were measured together. With f = 1, four gateways and 4,096 callers on eight connections, no call failed in any of four runs. Uniform keys gave 0.32 of the unordered rate, and the wallet's mix 0.67.
+The first two were measured together. With f = 1, four gateways and 4,096 callers on eight connections, no call failed in any of six runs, of which four had the later changes too. In two pairs of runs, uniform keys gave 0.32 and 0.33 of the unordered rate, and the wallet's mix 0.67 and 0.53.
 `a_wave_writes_none_of_the_keys_that_it_only_reads` counts the writes.
 
 The last two were also measured together. These are the times of one pipeline at f = 3, as multiples of the unordered time. Each is one run on very busy cores.
