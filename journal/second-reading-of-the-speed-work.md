@@ -1,6 +1,6 @@
 # A second reading of the speed work of 0.5.0
 
-An independent reader, a model, read the changes from 09ab3499 to 2145dae3. It had written none of them. It ran only the three tests that it restored: no mutant, sweep or recorded load.
+An independent reader, a model, read the changes from 09ab3499 to 43a49a11. It had written none of them. It ran only the four tests that it restored: no mutant, sweep or recorded load.
 It found no way to lose a saved write, to give a wrong answer, or for a liar to use unbounded memory or time. A reading of so many lines is weak evidence for that.
 
 ## Tests that were looser
@@ -10,6 +10,7 @@ It found no way to lose a saved write, to give a wrong answer, or for a liar to 
 | `a_list_of_0_4_0_is_read_extended_and_swept` | **Restored.** Its page had been halved with `PAGE`, so it no longer read what 0.4.0 wrote. It now reads both sizes |
 | `a_route_that_grows_much_longer…` | **Restored.** It had lost the round trip of 160 ms, and the control with a client that is far from the start |
 | `a_crowd_on_one_key_is_refused_as_overload…` | **Restored.** Its crowd had grown from 8,000 to 32,000 under the same limit. It now runs both |
+| `payments_that_begin_together…` | **Restored.** Its limit of 15 ms had come to start 12 ms after the last payments. They now come twelve at a time, since attempts no longer wait for each other |
 | `a_head_stays_small…` | **Looser, by design.** A thousand pops may fetch 26 times in place of 20, since pages are half as large |
 | `compaction_finds_a_bad_record…` | It now sets no slack, since a store with room no longer rewrites keys that it has given away. The verdict is the same |
 | The feeder's `…a_seventh_of_its_time` | It has the same bounds at 14%, and also runs at 5%. **The default is now 25%** |
@@ -20,6 +21,8 @@ It found no way to lose a saved write, to give a wrong answer, or for a liar to 
 |---|---|
 | `a_transaction_with_priority_passes_a_crowd` | Its crowd is four times as large. An attempt holds more keys, and the crowd must still be refused |
 | `a_follower_that_keeps_starting_again…` | A ration has replaced the limit on sessions. The scenario is the same, and the counts are exact |
+| `a_lone_caller_waits_for_no_epoch` | It is gone with that wait. `a_declared_payment_or_renewal_takes_three_rounds…` has its scenario and its count |
+| `a_key_takes_at_most_52_bytes…` | The same bound with no headroom. A replica's index has 48 MiB of that, which a new test bounds |
 | The gateway's `mends` | The five tests are in `snapshots`, with the same replies and limits |
 | The unit tests of `mend.rs` | The one for a key that is named twice is in `snapshot.rs`. Two for reads that disagree are gone, since there is only one read |
 | The gateway's `crowds` and `deadlines` | The same limits, and more cases run in both modes |
@@ -66,7 +69,7 @@ Three changes can be seen, and are documented. A reader waits at the lock of a w
 | The client | Lookups and prepares to 2f+1 members, second looks, joined updates, lazy certificates, frozen votes, the probe of a route |
 | Bytes | The column codec on hostile input. TLS records, which have framing but no primitive and no `unsafe`. Nonces that are drawn together, also across a fork |
 | The allocator | `heap/cache.rs` and `heap/mod.rs`, which have the only new `unsafe` outside tests |
-| The store | Gathered commits, bursts, spare files, reading ahead, the limit on memory |
+| The store | Gathered commits, bursts, spare files, reading ahead, the limit on memory, the index's headroom, the states in a checkpoint |
 | The gateway | The ring, the size of a wave, hubs, connections that change threads, the shares of homes, the cache of Lua functions |
 | Backups | Patches, indexes, and the tails of lists |
 

@@ -165,10 +165,10 @@ fn payments_that_begin_together_share_status_writes_and_fail_apart() {
     });
     let mut calls = Vec::new();
     for number in 0..120 {
-        calls.push(world.set(&client, &format!("a{number} b{number}"), (1, None)));
-        if number % 12 == 11 {
+        if number % 12 == 0 {
             world.pass(12 * MILLISECOND);
         }
+        calls.push(world.set(&client, &format!("a{number} b{number}"), (1, None)));
     }
     drop(calls.remove(5));
     let began = world.time;
