@@ -160,10 +160,11 @@ fn an_unreadable_status_record_fails_no_transaction() {
 fn a_merged_attempt_does_not_wait_for_its_clients_window() {
     let mut world = World::new();
     let client = world.client(true, PATIENCE);
-    let calls = ["hot a", "hot b", "hot c"].map(|keys| world.set(&client, keys, (1, None)));
+    let first = world.set(&client, "hot a", (1, None));
     world.pass(world.round_trip);
     world.is_jammed = true;
-    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+    let merged = ["hot b", "hot c"].map(|keys| world.set(&client, keys, (1, None)));
+    [first].into_iter().chain(merged).for_each(|call| _ = world.wait(call).unwrap());
 }
 
 /// Puts a watched key, whose last write has this `age`, while a transaction saves its locks.
