@@ -1,6 +1,6 @@
 # A second reading of the speed work of 0.5.0
 
-An independent reader, a model, read the changes from 09ab3499 to 43a49a11. It had written none of them. It ran only the four tests that it restored: no mutant, sweep or recorded load.
+An independent reader, a model, read the changes from 09ab3499 to e7ce98d6. It had written none of them. It ran only the four tests that it restored: no mutant, sweep or recorded load.
 It found no way to lose a saved write, to give a wrong answer, or for a liar to use unbounded memory or time. A reading of so many lines is weak evidence for that.
 
 ## Tests that were looser
@@ -23,6 +23,7 @@ It found no way to lose a saved write, to give a wrong answer, or for a liar to 
 | `a_follower_that_keeps_starting_again…` | A ration has replaced the limit on sessions. The scenario is the same, and the counts are exact |
 | `a_lone_caller_waits_for_no_epoch` | It is gone with that wait. `a_declared_payment_or_renewal_takes_three_rounds…` has its scenario and its count |
 | `a_key_takes_at_most_52_bytes…` | The same bound with no headroom. A replica's index has 48 MiB of that, which a new test bounds |
+| `a_merged_attempt_does_not_wait_for_its_clients_window` | Stricter. Its text had not changed, but its calls had come to merge before the jam. Its mutant showed that to the author, and this reading had not |
 | The gateway's `mends` | The five tests are in `snapshots`, with the same replies and limits |
 | The unit tests of `mend.rs` | The one for a key that is named twice is in `snapshot.rs`. Two for reads that disagree are gone, since there is only one read |
 | The gateway's `crowds` and `deadlines` | The same limits, and more cases run in both modes |
