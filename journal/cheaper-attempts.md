@@ -67,6 +67,9 @@ One run each on eight cores, against the build before all of this release's spee
 | Transfers | 547 | 670 | 2,755 | 3,658 | 570 | 405 |
 | To one merchant | 579 | 929 | 1,836 | 3,409 | 484 | 362 |
 
+A later series gave 565 and 589 for transfers, 624 and 797 for the merchant, and 293 and 527 for payments. Side by side, transfers gave 418 and 633, and payments at 560 a second 174 and 296.
+A lone payment's median was 34 ms before and 27 after side by side, and 17 and 21 in turn.
+
 The targets of 2,500 transfers a CPU-second and 10,000 a second to one merchant were not reached here.
 
 - **Ten writes on ten members** are 70% of a transfer. The executor is 41% of the client thread with the functions that it runs, and about a tenth of the whole. No function of it is above 1%.
