@@ -19,6 +19,7 @@ use tokio_rustls::TlsAcceptor;
 use super::pipe::Pipe;
 use super::{Ending, Homes, Lease, Origin, PROTOCOL, Request, Response, Settings};
 use crate::action::Value;
+use crate::clients::Clients;
 use crate::clients::tests::of_silent_groups;
 use crate::found::Done;
 use crate::lease::TERM;
@@ -55,6 +56,11 @@ fn gateway(role: Role) -> (Arc<Homes>, impl Sized) {
 
 fn gateway_of(role: Role, groups: u8) -> (Arc<Homes>, impl Sized) {
     let (clients, silent) = of_silent_groups(role, 1, groups);
+    let (homes, renewals) = gateway_with(clients);
+    (homes, (renewals, silent))
+}
+
+fn gateway_with(clients: Clients) -> (Arc<Homes>, watch::Sender<Arc<Clients>>) {
     let access = clients.access.clone();
     let (renewals, clients) = watch::channel(Arc::new(clients));
 
@@ -62,7 +68,7 @@ fn gateway_of(role: Role, groups: u8) -> (Arc<Homes>, impl Sized) {
     // It is dated ahead, so that it lasts however busy the machine is.
     lease.renew(&access, Some(Instant::now() + PATIENCE));
     let settings = Settings { clients, lease, timeout: PATIENCE, nonce: 0 };
-    (Homes::new(settings, &mut Registry::default()), (renewals, silent))
+    (Homes::new(settings, &mut Registry::default()), renewals)
 }
 
 /// An origin whose agent has the same credential.

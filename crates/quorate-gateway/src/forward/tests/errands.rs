@@ -17,9 +17,10 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::{PATIENCE, gateway, gateway_of};
+use super::{PATIENCE, gateway, gateway_of, gateway_with};
 use crate::budget::{Account, Budget};
 use crate::call::Call;
+use crate::clients::tests::of_silent_groups;
 use crate::forward::errand::Errand;
 use crate::forward::homes::{Kind, Links};
 use crate::forward::pipe::Pipe;
@@ -310,4 +311,27 @@ async fn hot_keys_share_one_home_while_waves_tie_their_groups_together() {
     homes.route(names.iter(), Kind::Transaction);
     assert!(any_leaves());
     assert!(homes.route(names.iter(), Kind::Wave).is_none() && !any_leaves());
+}
+
+/// The roster can't be read, so the routes are never drawn again.
+#[tokio::test]
+async fn hot_keys_follow_a_new_map_to_their_new_home() {
+    let [(one_group, _first), (two_groups, _second)] =
+        [1, 2].map(|groups| of_silent_groups(Role::Writer, 1, groups));
+    let ((homes, renewals), mut links) = (gateway_with(one_group), Links::new());
+    let other = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = other.local_addr().unwrap();
+    homes.draw_routes(&[0, 1].map(|nonce| (nonce, address)), &mut links);
+    let names = Vec::from_iter((0..40).map(|key| Bytes::from(key.to_string())));
+    for name in &names {
+        let id = homes.settings.client().id(name);
+        homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
+    }
+    let leaves = |name| homes.route([name].into_iter(), Kind::Transaction).is_some();
+    assert!(!names.iter().any(leaves), "this gateway is the home of the only group");
+
+    renewals.send_replace(Arc::new(two_groups));
+    // The first tick is due at once, and the second is not.
+    _ = timeout(homes.settings.tick() / 2, homes.clone().keep_up(address)).await;
+    assert!(names.iter().any(leaves) && !names.iter().all(leaves));
 }
