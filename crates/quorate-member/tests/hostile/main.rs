@@ -38,6 +38,7 @@ mod memory;
 mod merged_facts;
 mod mutual_merges;
 mod namespaces;
+mod narrow_prepares;
 mod open_writes;
 mod operator;
 mod overload;

@@ -49,6 +49,8 @@ pub(crate) struct Leaver {
     pub(crate) began: Now,
     /// The members' places and answers, as they would have shown it alone.
     pub(crate) answers: Vec<(usize, Bounds, Box<Shown>)>,
+    /// The members that have been asked, and have not refused.
+    pub(crate) asked: SmallVec<[usize; 10]>,
     /// The member that was asked for its value.
     pub(crate) source: Option<usize>,
     /// Whether it has had two looks and its value is small, so that spare copies are worth the round that they save.
@@ -432,7 +434,8 @@ impl Lookup {
             let is_small = |cell: &Cell| (1..=LARGE_VALUE).contains(&weight_of_cell(cell));
             let wants_spares =
                 is_busy && source.and_then(|place| self.cell(place, number)).is_some_and(is_small);
-            let leaver = Leaver { began: self.sent, answers, source, wants_spares };
+            let asked = (0..round.members.len()).filter(|it| round.members[*it].asked).collect();
+            let leaver = Leaver { began: self.sent, answers, asked, source, wants_spares };
             let readers = self.close(round, number);
             match self.is_of_prepares() {
                 true => cx.jobs.tell(readers[0], News::Left(leaver.into())),

@@ -3,6 +3,8 @@
 //! An unopposed call shares a column and a batch with others, and needs nothing of its own. Any other
 //! goes on *alone*, with a round and timers.
 
+use smallvec::SmallVec;
+
 use super::RowId;
 use super::patience::{Awaited, Patience};
 use super::repeats::Repeats;
@@ -41,8 +43,8 @@ struct Alone {
     /// While it pauses between ballots: until when, and what the next must pass.
     pause: Option<(Micros, (Micros, bool))>,
     alarm: Micros,
-    /// Whether it has just left its column, which the other members have yet to answer.
-    has_just_left: bool,
+    /// If it has just left its column, the members that have its prepare from there.
+    asked_in_column: SmallVec<[usize; 10]>,
     has_reported_rival: bool,
 }
 
@@ -190,7 +192,7 @@ impl Call {
                 is_refused: false,
                 pause: None,
                 alarm: 0,
-                has_just_left: false,
+                asked_in_column: SmallVec::new(),
                 has_reported_rival: false,
             })
         })
@@ -351,11 +353,11 @@ impl Call {
     fn leave_column(
         &mut self,
         cx: &mut Context<impl Cipher>,
-        Leaver { answers, source, .. }: Leaver,
+        Leaver { answers, asked, source, .. }: Leaver,
     ) {
         let (id, needs_value) = (self.id, self.is_uncovered && self.goal == Goal::Update);
-        let Alone { round, copies, has_just_left, .. } = self.alone(cx);
-        *has_just_left = true;
+        let Alone { round, copies, asked_in_column, .. } = self.alone(cx);
+        *asked_in_column = asked;
         if needs_value && answers.iter().all(|(.., shown)| shown.body.is_none()) {
             let read = Ask::Read { round: cx.next_round(), wants_value: true };
             copies.send(cx, round, (id, read), To::AnyOf(source.into_iter().collect()));
@@ -561,10 +563,11 @@ impl Call {
         }
         let is_behind_rivals =
             self.proposer.is_queued() && self.proposer.tail() > self.proposer.ballot();
-        let Alone { round, patience, has_just_left, .. } = self.alone(cx);
-        // The others will most likely queue it too, and say so. A crowd is better off without the reminders.
-        if std::mem::take(has_just_left) && is_behind_rivals {
-            round.members.iter_mut().for_each(|member| member.asked |= member.is_free());
+        let Alone { round, patience, asked_in_column, .. } = self.alone(cx);
+        // Those will most likely queue it too, and say so. A crowd is better off without the reminders.
+        for place in std::mem::take(asked_in_column) {
+            let member = &mut round.members[place];
+            member.asked |= is_behind_rivals && member.is_free();
         }
         patience.check_room(cx, round.group, is_in_doubt)?;
         if round.wake <= now {
