@@ -80,8 +80,23 @@ A payment has two signed rounds, and a busy merchant's waits for the attempt bef
 
 With so many, some round is nearly always under way, so lulls are rare.
 
-**Votes are left behind too often.** A client with no job sends its last batches' votes to the members, since it may be about to exit. Paced attempts move in step, so it has none for an instant after most signed batches.
-Under light payments one replica got up to 165 such packets a second, among about 400 wake-ups. That is not fixed. A delay would lose the votes of a command that exits, so the executor must say whether a caller will still be waiting once these results are in.
+**Votes were left behind too often.** A client that may be about to exit sends its last batches' votes to the members. It did so whenever it had no job, which is also true between a transaction's rounds.
+While attempts waited for the timetable they moved in step, and under light payments one replica got up to 165 such packets a second, among about 400 wake-ups.
+
+It now does so only when no caller is left, which the executor tells it through `Host::has_callers`. Tidying and the client's own jobs are no callers. The answer of the last task waits for the executor's next run, so the votes go out before it. A delay would have lost the votes of a command that exits.
+
+Both rules ran `payment-light` at the same time on the same cores, in a dev build that counted these packets. The table leaves out the ends of the preload and of the run, when both leave votes.
+
+| Run | No job | No caller |
+|---|---|---|
+| 8 s | 0 | 0 |
+| 8 s | 2,280, in two bursts | 0 |
+| 12 s | 9 | 0 |
+
+So most of the 165 a second had gone with the timetable, and one idle instant could still send two seconds' votes. The machine was busy, with medians of 48 to 77 ms, which makes such instants rarer. No gain in CPU could be told from the noise.
+The cost is one more turn of the driver for a lone transaction, which was not measured. A process that exits while another of its callers still waits leaves no votes, even if that caller waits only for a timer.
+
+The test is `a_transaction_leaves_its_votes_behind_just_before_its_answer_and_no_sooner`. It fails under the old rule, and also if the last answer is not held. The new schedules found [a stall in narrow prepares](bugs/narrow-prepare-waits-for-a-liar.md).
 
 ## The sweeps
 

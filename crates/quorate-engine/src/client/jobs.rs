@@ -117,6 +117,11 @@ impl Jobs {
         self.operations
     }
 
+    /// Those of the open operations.
+    pub(crate) fn tokens(&self) -> impl Iterator<Item = Token> {
+        self.open.iter().filter_map(|(_, job)| job.token).take(self.operations)
+    }
+
     fn next_id(&mut self, place: usize) -> JobId {
         assert!(place < 1 << PLACE_BITS, "so many would not fit in memory");
         self.serial += 1;

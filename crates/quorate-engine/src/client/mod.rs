@@ -249,7 +249,7 @@ impl<C: Cipher> Client<C> {
         self.run_writes(host);
         self.dispatch(host);
         self.ask_for_clocks();
-        if self.cx.jobs.count() == 0 {
+        if !host.has_callers(&mut self.cx.jobs.tokens()) {
             self.cx.sent.leave_behind(now.steady, &mut self.cx.links);
         }
         outputs.append(&mut self.cx.links.outputs);

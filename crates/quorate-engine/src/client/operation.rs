@@ -83,6 +83,12 @@ pub trait Host {
     fn is_left(&self, _: Token) -> bool {
         false
     }
+
+    /// Whether any caller still waits, given the tokens of the `open` operations. If none does the process may be
+    /// about to exit, so the last caller must get its answer only once this poll's requests have been sent.
+    fn has_callers(&self, open: &mut dyn Iterator<Item = Token>) -> bool {
+        open.next().is_some()
+    }
 }
 
 /// The host of a client that is given no hosted write.

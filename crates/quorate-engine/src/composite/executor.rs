@@ -219,7 +219,7 @@ impl Spawner {
         let ((sender, receiver), terms) = (oneshot::channel(), self.terms);
         let sent = self.jobs.unbounded_send(Box::new(move |handle| {
             let own = Handle { terms, ..handle.until(deadline) };
-            handle.spawn(task(own).map(|result| _ = sender.send(result)));
+            handle.spawn_for_caller(task(own), |shared, result| shared.answer(sender, result));
         }));
         Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
     }
@@ -298,6 +298,10 @@ struct Shared {
     calls: RefCell<Calls>,
     signal: Arc<Signal>,
     answers: RefCell<Vec<(Token, Result<Answer, Error>)>>,
+    /// How many tasks have a caller to answer.
+    callers: Cell<usize>,
+    /// The answers that left no such task. They wait for the next run, which follows the client's last requests.
+    last_answers: RefCell<Vec<Box<dyn FnOnce()>>>,
     /// By their times, and then by the order in which they were made.
     timers: RefCell<BTreeMap<(Micros, u64), Waker>>,
     timers_made: Cell<u64>,
@@ -307,7 +311,8 @@ impl Executor {
     /// An executor with no tasks.
     pub fn new(Setup { namer, may_write, seed, patience, notify, jobs }: Setup) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let (now, spawned, answers, timers, timers_made) = Default::default();
+        let (now, spawned, answers, callers, last_answers, timers, timers_made) =
+            Default::default();
         let shared = Rc::new(Shared {
             namer,
             may_write,
@@ -318,6 +323,8 @@ impl Executor {
             calls: RefCell::new(Calls::new()),
             signal: Arc::new(Signal { is_woken: true.into(), is_polling: false.into(), notify }),
             answers,
+            callers,
+            last_answers,
             timers,
             timers_made,
         });
@@ -374,6 +381,7 @@ impl Executor {
     ) {
         self.handle.shared.signal.is_polling.store(true, SeqCst);
         self.handle.shared.now.set(now);
+        self.handle.shared.last_answers.take().into_iter().for_each(|give| give());
         self.run_tasks();
         let shared = &self.handle.shared;
         shared.calls.borrow_mut().take(
@@ -449,9 +457,9 @@ impl Executor {
 
     #[inline(never)]
     fn go_on(&self, token: Token, call: impl Future<Output = Result<Answer, Error>> + 'static) {
-        let shared = self.handle.shared.clone();
-        self.handle
-            .spawn(call.map(move |answer| shared.answers.borrow_mut().push((token, answer))));
+        self.handle.spawn_for_caller(call, move |shared, answer| {
+            shared.answers.borrow_mut().push((token, answer))
+        });
     }
 
     /// The calls that have ended since it was last asked.
@@ -490,9 +498,10 @@ impl Executor {
 
     /// When to poll for the tasks' sake, on the steady clock. The client has a time of its own.
     pub fn next_wake(&self) -> Option<Micros> {
-        let Shared { timers, calls, spawned, signal, .. } = &*self.handle.shared;
+        let Shared { timers, calls, spawned, signal, last_answers, .. } = &*self.handle.shared;
         let timer = timers.borrow().first_key_value().map(|(key, _)| key.0);
-        let woken = (signal.is_woken.load(SeqCst) || !spawned.borrow().is_empty()).then_some(0);
+        let has_work = !spawned.borrow().is_empty() || !last_answers.borrow().is_empty();
+        let woken = (signal.is_woken.load(SeqCst) || has_work).then_some(0);
         [woken, timer, calls.borrow().next_wake()].into_iter().flatten().min()
     }
 
@@ -511,6 +520,14 @@ impl Shared {
     fn end(&self, slot: usize, result: Ended) {
         let left = self.calls.borrow_mut().end(slot, result);
         drop(left);
+    }
+
+    fn answer<T: 'static>(&self, caller: oneshot::Sender<T>, result: T) {
+        let give = move || _ = caller.send(result);
+        match self.callers.get() {
+            0 => self.last_answers.borrow_mut().push(Box::new(give)),
+            _ => give(),
+        }
     }
 }
 
@@ -541,6 +558,10 @@ impl Host for Executor {
         let slots = &self.handle.shared.calls.borrow().slots;
         let is_left = |slot: &Slot| slot.is_left && matches!(slot.decider, Decider::Task(_));
         own_slot(token).is_some_and(|slot| is_left(&slots[slot]))
+    }
+
+    fn has_callers(&self, mut open: &mut dyn Iterator<Item = Token>) -> bool {
+        self.handle.shared.callers.get() > 0 || (&mut open).any(|token| token & OWN == 0)
     }
 }
 
@@ -608,6 +629,20 @@ impl Handle {
 
     pub(super) fn spawn(&self, task: impl Future<Output = ()> + 'static) {
         self.shared.spawned.borrow_mut().push(task.boxed_local());
+    }
+
+    /// Spawns a task whose result a caller waits for.
+    fn spawn_for_caller<T>(
+        &self,
+        task: impl Future<Output = T> + 'static,
+        answer: impl FnOnce(&Shared, T) + 'static,
+    ) {
+        let shared = self.shared.clone();
+        shared.callers.update(|count| count + 1);
+        self.spawn(task.map(move |result| {
+            shared.callers.update(|count| count - 1);
+            answer(&shared, result);
+        }));
     }
 
     /// Waits until this time on the steady clock.

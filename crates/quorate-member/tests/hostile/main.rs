@@ -29,6 +29,7 @@ mod holds;
 mod hurries;
 mod incarnations;
 mod lapses;
+mod last_votes;
 mod late;
 mod liars;
 mod lines;

@@ -104,7 +104,7 @@ impl SentBatches {
             .extend(sent.askers.iter().map(|it| Output::Send(*it, Request::Votes(votes.clone()))));
     }
 
-    /// Gives the replicas the votes that they may yet want, since a client that is idle may be about to exit.
+    /// Gives the replicas the votes that they may yet want, since a client with no caller may be about to exit.
     /// Liars could otherwise deny their votes, and a saved write would need a writer before a reader saw it.
     ///
     /// Only the voters get them. Those include f+1 honest members, so every quorum has one.
