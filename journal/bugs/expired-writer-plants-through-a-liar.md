@@ -39,7 +39,7 @@ A replica now casts no such vote for an ended signer, and the tests give repair 
 
 **The cost** was availability, since [an honest writer's unfinished write could block its key](expired-writers-write-blocks-its-key.md). A session of a namespace with unlisted revocations begins with 112 B for each.
 
-**The tests** are `an_expired_writer_plants_nothing_through_a_liar` and `a_writer_whose_sessions_alone_were_ended_plants_nothing`, which failed before, and two beside them for saved writes and for freeing a key.
+**The tests** are `an_expired_writer_plants_nothing_through_a_liar` and `a_writer_whose_sessions_alone_were_ended_plants_nothing_above_the_ceilings`, which failed before, and two beside them for saved writes and for freeing a key.
 
 ## The second fix
 

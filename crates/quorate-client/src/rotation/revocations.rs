@@ -15,7 +15,7 @@ use super::{CharterError, RotationError, Rotator};
 
 impl Rotator {
     /// Ends the sessions of `holders` and voids their signatures. Once it returns, they can plant no write,
-    /// even through lying servers.
+    /// even through lying servers. Until it has succeeded they may, even if their sessions have ended.
     ///
     /// It does the same for every credential that has only had its sessions ended, by a call
     /// that failed or by an earlier release.

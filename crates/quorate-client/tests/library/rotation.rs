@@ -1,6 +1,6 @@
 //! Neither a stolen writer nor a full disk may stop the rotation that locks that writer out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
@@ -11,10 +11,12 @@ use quorate_client::keys::{Access, Role};
 use quorate_client::rotation::{Charter, Era, RotationError, Rotator};
 use quorate_client::{Client, Options};
 use quorate_member::{Event, Machine, Output, SessionId};
+use quorate_net::Endpoint;
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
+use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{Now, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
@@ -130,6 +132,14 @@ impl Meddler for CutOff {
 
 /// Whether a write appears that the thief gave, after `revoke`, to a replica that was cut off.
 fn is_planted(revoke: impl FnOnce(&TestCluster, PublicKey)) -> bool {
+    is_planted_from(|cluster, thief| {
+        revoke(cluster, thief);
+        Ballot::ZERO
+    })
+}
+
+/// The same, where `revoke` returns the lowest ballot that the thief then uses.
+fn is_planted_from(revoke: impl FnOnce(&TestCluster, PublicKey) -> Ballot) -> bool {
     let mut cluster = TestCluster::start(1);
     let (stolen, is_on) =
         (cluster.owner.issue(Role::Writer, None), Arc::new(AtomicBool::new(false)));
@@ -137,21 +147,17 @@ fn is_planted(revoke: impl FnOnce(&TestCluster, PublicKey)) -> bool {
     cluster.servers[0].start(move |replica| {
         Meddled(replica, CutOff { is_on: flag.clone(), thief, session: None, held: Vec::new() })
     });
-    let plant = |cluster: &TestCluster, name| {
-        plant(
-            cluster,
-            &stolen,
-            (cluster.client().id(name), Ballot::at(Era::FIRST, Now::read().wall)),
-            1,
-        );
+    let plant = |cluster: &TestCluster, name, lowest: Ballot| {
+        let id = cluster.client().id(name);
+        plant(cluster, &stolen, (id, lowest.max(Ballot::at(Era::FIRST, Now::read().wall))), 1);
     };
-    plant(&cluster, "earlier");
+    plant(&cluster, "earlier", Ballot::ZERO);
     let running = cluster.client();
     running.get("opens its sessions").wait().unwrap();
     is_on.store(true, Relaxed);
-    revoke(&cluster, thief);
-    plant(&cluster, "planted");
-    plant(&cluster, "planted too");
+    let lowest = revoke(&cluster, thief);
+    plant(&cluster, "planted", lowest);
+    plant(&cluster, "planted too", lowest);
     is_on.store(false, Relaxed);
     let new = cluster.client();
     appears(&mut cluster, &running, "planted") || appears(&mut cluster, &new, "planted too")
@@ -187,9 +193,46 @@ fn a_revoked_writer_plants_nothing_through_a_replica_that_was_cut_off() {
     assert!(!is_planted(|cluster, thief| open(cluster).revoke(&[thief]).unwrap()));
 }
 
+/// The highest ceiling of the members that are not cut off.
+fn highest_ceiling(cluster: &TestCluster) -> Ballot {
+    let own = cluster.owner.own_access();
+    let credential = Some(Box::new(own.credential.clone()));
+    let hello = Request::Hello { credential, epoch: cluster.map.epoch() };
+    let known = vec![Eras::new(cluster.owner.namespace()).summary()];
+    let survey = Request::Survey { request: 1, known };
+    let (mut endpoint, members) = (Endpoint::new(&own.key).unwrap(), &cluster.servers[1..]);
+    for server in members {
+        endpoint.connect(cluster.map.node_with_key(&server.node.key).unwrap(), &server.node);
+    }
+    let (mut ceilings, mut events, started) = (BTreeMap::new(), Vec::new(), Instant::now());
+    while ceilings.len() < members.len() {
+        assert!(started.elapsed() < PATIENCE, "only {ceilings:?} came");
+        endpoint.flush();
+        endpoint.poll(Some(PATIENCE), |event| events.push(event)).unwrap();
+        for event in events.drain(..) {
+            match event {
+                quorate_net::Event::Connected(node) => {
+                    endpoint.send(node, &hello);
+                    endpoint.send(node, &survey);
+                }
+                quorate_net::Event::Reply(node, Reply::Survey { reports, .. }) => {
+                    ceilings.insert(node, reports[0].bounds.unwrap().ceiling);
+                }
+                _ => {}
+            }
+        }
+    }
+    ceilings.into_values().max().unwrap()
+}
+
+/// Members back any ballot under the ceilings that they had, since they may have promised it. Those are ahead
+/// of the clock if the running client has been offered the earlier write.
 #[test]
-fn a_writer_whose_sessions_alone_were_ended_plants_nothing() {
-    assert!(!is_planted(end_sessions));
+fn a_writer_whose_sessions_alone_were_ended_plants_nothing_above_the_ceilings() {
+    assert!(!is_planted_from(|cluster, thief| {
+        end_sessions(cluster, thief);
+        highest_ceiling(cluster)
+    }));
 }
 
 #[test]
