@@ -42,3 +42,29 @@ Three figures with slashes are the median machine's, the 90th percentile and the
 - **The bottleneck is one thread in each gateway,** and first in the homes, while the servers are a third idle. Connection threads, callers and the tunnel compete with it for four cores.
 - **The tail is slow machines.** A quorum should hide one slow server in ten. Here it slowed every gateway that prefers its provider.
 - **Disks are not in the way.** They were busy for 9 to 27% of the time.
+
+## After the first speed work: 7c3905dd
+
+The question was whether pacing, gathered commits and the homes' shares, which were tuned on one machine, end the failures above. These 56 machines were a later generation of the processor, so release 0.4.1 ran on them too, and **only the rows of this table compare**. One generator loaded both builds.
+
+| Phase | Build | It took | The limit | Servers' time | Gateway machines' time | Why the last were last |
+|---|---|---|---|---|---|---|
+| Write 20 million keys | 0.4.1 | 94/98/98 s | 5 s | 22, 32, 2, 9, 35 | 9, 15, 0, 10, 65 | A slower machine, which lost 35% |
+| | Now | 52/55/58 s | 5 s, or 18 s with the tunnels | 21, 41, 2, 6, 29 | 11, 17, 0, 10, 60 | A slower machine, which lost 30% |
+| Open the accounts | 0.4.1 | 4.4/4.9/5.1 s | 0.1 s | 15, 33, 2, 8, 41 | 9, 21, 0, 14, 55 | One that lost 50% |
+| | Now | 3.4/3.6/4.5 s | | 12, 36, 2, 8, 40 | 12, 24, 0, 8, 53 | One that lost 48% |
+| A quarter of the peak | 0.4.1 | Get: p50 17 ms, p99 119. Put: 33, 330. Payment: 118, 643. 45 errors. 35 cores | 2.5, 5 and 7.5 ms. 2.5 cores | 14, 36, 3, 11, 34 | 15, 32, 0, 11, 40 | A get's p99 was 117/132/143 ms, worst where the host took 38% |
+| | Now | Get: 13, 69. Put: 34, 209. Payment: 83, 403. No error. 25 cores | | 9, 31, 2, 11, 44 | 11, 28, 0, 13, 46 | 54/99/106 ms. Hot puts waited for their homes: p50 108 ms |
+| The peak's payments alone | Now | 59, 266, and to hot merchants 84, 385. No error. 13 cores | 7.5 ms. 0.3 cores | 6, 18, 2, 6, 69 | 4, 10, 0, 4, 82 | Not traced. The busiest client thread ran for 49% of the time |
+| The peak's calls alone, on uniform keys | Now | Get: 14, 66. Put: 29, 98. No error. 32 cores | 2.5 and 5 ms. 9.6 cores | 9, 32, 2, 8, 47 | 14, 30, 0, 8, 46 | 39/79/138 ms, worst where the host took 30%. A server that lost 47% failed no call |
+| The peak | 0.4.1 | Get: p50 50/2,441/2,441 ms. **6.7% of the calls and 39% of the payments failed.** 49 cores | 2.5 ms. 9.9 cores | 16, 35, 3, 9, 36 | 23, 39, 0, 14, 24 | Homes, and slower machines |
+| | Now | Get: p50 18/26/29 ms, p99 243. **0.3% of the calls and 8% of the payments failed.** 37 cores | | 11, 32, 2, 8, 44 | 18, 37, 0, 9, 35 | Waiting for others: no get failed, and all but three errors were writes whose deadline passed at a contended key |
+| Twice the peak | Now | 434,000 calls and 1,730 payments a second were served | | 12, 32, 2, 8, 44 | 26, 47, 0, 5, 21 | The mean client thread ran or waited for a core 86% of the time |
+| 40% of the peak for 65 s, with a provider cut off for 20 | Now | Get: 14, 103. Payment: 98, 590. 588 calls and 118 payments failed | | 9, 29, 2, 10, 48 | 13, 28, 0, 7, 51 | A fault: most errors came about 6 s after the cut. That is when a silent connection is given up, but it was not traced |
+
+### What stands in the way
+
+- **Hot keys at their homes.** Uniform calls and payments each pass alone, and only their skewed mix fails. A hot put takes about 100 ms even at a quarter of the peak, where another takes 34, and 257 ms at the peak. Six gateways were homes, and no client thread ran for over 64% of the time, so the homes now mostly wait. That calls for a change in how they coordinate, and not for cheaper code.
+- **Fixed costs still.** The peak takes 3.7 times the limit's cores, and a quarter of it 10 times. The replicas need 13 cores for the quarter and 16 for the whole. Signed batches at the peak now hold 30 writes.
+- **Packets.** The tunnels take as much of a server's time as the replica does. A real network would not, so these latencies overstate a real deployment's.
+- **Bulk writes** are at 11 times the limit, or 3 times with the tunnels. [Each replica's cost for a write](batches-on-the-replica.md) is the cause.
