@@ -32,8 +32,16 @@ A payment sends 65 to 67 kB, where it sent 213 to 223. The light wallet's p99 is
 ### Light payments lost a gain
 
 An hour earlier, d050504e gave 275, 254 and 340 light payments a CPU-second, against 115 to 120. But their p99 was 89 to 95 ms, against 32, where 30 more are allowed.
-The gain has since gone, with the delay. The likeliest cause is 81218352, which stopped holding attempts for the client's timetable because a crowded machine showed no gain from that. That is not confirmed.
-A crowded machine makes batches larger by itself, so it can't judge pacing. The next thing to try is the hold with a signed gap of 8 ms, on a quiet machine.
+The gain then went, with the delay. The cause was 81218352, which stopped holding attempts for the client's timetable because a crowded machine showed no gain from that. A crowded machine makes batches larger by itself, so it can't judge pacing.
+
+7c3905dd ran alternately with and without that commit, on another machine that was nearly idle.
+
+| Attempts | Light payments a CPU-second | p50, ms | p99, ms |
+|---|---|---|---|
+| Begin at once | 209; 177; 195 | 35; 17; 20 | 65; 54; 57 |
+| Are held for the timetable | 357; 340; 304 | 37; 37; 38 | 56; 55; 60 |
+
+So the hold gains 1.7 times at the same p99, and doubles the median. It is experiments/epochs-on-the-timetable.patch, and should go back in.
 
 ### What else stands in the way
 

@@ -209,3 +209,12 @@ It was traced and not fixed. After two restores, one member was lost, and anothe
 "Absent" was current. But one honest voter held it as final and the other only as accepted, so it was not decided, and that namespace has no writer to decide it. The lost member waited for that key, and stayed lost in the other namespace too.
 
 It is another way in which [a liar holds up a merge that needs it](#what-stayed). `status` names the key on the voter, but gives only `following`, with no member, on the lost one.
+
+## After the first speed work, on 7c3905dd
+
+No run was unsafe. Ten of 37,000 new seeds stalled, which is about the rate of before. None was traced. The eight without `--eras` pass on 09ab3499, which proves little, since any change of timing gives a seed another history.
+
+| Seeds | Stalled |
+|---|---|
+| 30,000 from 70000000 | 70006008 and 70006655, where the group was unsettled just after a rebuild; 70010311, a deadline; 70014342, a rebuild; 70024333 and 70027720, a reader that needed a writer; 70025545, a merge; 70029173, convergence |
+| 7,000 from 71000000, with `--eras` | 71000464, an era; 71005780, a merge |
