@@ -42,7 +42,7 @@ Fifty pushes that each fill a page run under 75 times, where each ran twice. The
 
 The plan was to merge unrelated transactions into a few large attempts. Merged transfers cost the gateway 38 µs a write against 46, which is 4% of a transfer. But one rival on any key would then delay them all, and one preempted intent would abort them all. So only transactions that share a key, or have waited, are merged.
 
-[The second form](../experiments/epochs-on-the-timetable.patch) kept attempts apart, and held them until 2 ms before the client's next signed batch. It landed, and was taken out again once the client decided a status write only as it signed it.
+The second form kept attempts apart, and held them until 2 ms before the client's next signed batch. It landed, and was taken out again once the client decided a status write only as it signed it.
 
 | 560 payments a second | Status writes a payment | Payments a CPU-second | Median ms |
 |---|---|---|---|

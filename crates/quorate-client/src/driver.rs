@@ -159,6 +159,7 @@ impl Driver {
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
         let Self { machine, executor, certificate_log: log, .. } = self;
+        executor.board_at(machine.next_boarding(now));
         executor.run(now, |token, id, operation, by| {
             machine.submit_patiently(now, token, id, operation, by);
         });

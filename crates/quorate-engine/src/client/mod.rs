@@ -272,6 +272,11 @@ impl<C: Cipher> Client<C> {
         self.cx.now.steady + self.cx.pacing.rest()
     }
 
+    /// While batches are paced: the last good time to begin operations for the next signed one.
+    pub fn next_boarding(&self, now: Now) -> Option<Micros> {
+        self.cx.pacing.next_boarding(now)
+    }
+
     /// When to poll if nothing else happens, on the steady clock.
     pub fn next_wake(&self) -> Option<Micros> {
         let outbox = self.next_departure;

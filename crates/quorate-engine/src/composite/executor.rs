@@ -346,6 +346,11 @@ impl Executor {
         calls.set_limit(max_in_flight);
     }
 
+    /// Takes the client's [next boarding](crate::client::Client::next_boarding), for which attempts may wait.
+    pub fn board_at(&mut self, time: Option<Micros>) {
+        self.handle.with(|it| it.scheduler.next_boarding = time);
+    }
+
     /// Begins a call. The driver must submit the operation that this gives, with the same token.
     #[must_use]
     pub fn begin(

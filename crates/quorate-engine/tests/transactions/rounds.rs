@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
+use futures_util::FutureExt;
 use quorate_engine::composite::{Declared, Mode, PATIENCE, Spawner, Update};
 use quorate_engine::envelope::{Content, Space};
 use quorate_engine::error::Error;
@@ -174,6 +175,42 @@ fn payments_that_begin_together_share_status_writes_and_fail_apart() {
     let began = world.time;
     calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
     assert!(world.time - began <= 15 * MILLISECOND);
+    let writes = log.take().into_iter().filter(|(key, ask)| is_status(*key) && ask.saves()).count();
+    assert!(writes <= 36, "{writes} writes of status records");
+}
+
+#[test]
+fn a_lone_caller_waits_for_no_epoch() {
+    let (mut world, client, _) = warm();
+    world.gap = Some(12 * MILLISECOND);
+    for value in 2..10 {
+        assert_eq!(world.count_rounds(world.set(&client, KEYS, (value, None))).1, 3);
+    }
+}
+
+/// A payment comes in each round, and one that never ends keeps the client busy.
+#[test]
+fn a_paced_clients_payments_share_status_writes_and_wait_one_gap_at_most() {
+    let (mut world, client, log) = warm();
+    let own = log.clone();
+    world.gap = Some(12 * MILLISECOND);
+    world.hold(move |key, ask| {
+        own.borrow_mut().push((key, ask));
+        key == id(Space::User, b"a5")
+    });
+    let (mut calls, mut answered) = (Vec::new(), 0);
+    for number in 0..140 {
+        if number < 120 {
+            let call = world.set(&client, &format!("a{number} b{number}"), (1, None));
+            calls.extend((number != 5).then_some((world.time, call)));
+        }
+        world.pass(MILLISECOND);
+        calls.retain_mut(|(began, call)| {
+            assert!(world.time - *began <= (12 + 4) * MILLISECOND, "a gap, and four rounds");
+            call.now_or_never().map(|ended| answered += usize::from(ended.is_ok())).is_none()
+        });
+    }
+    assert_eq!(answered, 119);
     let writes = log.take().into_iter().filter(|(key, ask)| is_status(*key) && ask.saves()).count();
     assert!(writes <= 36, "{writes} writes of status records");
 }

@@ -83,6 +83,8 @@ pub struct World {
     /// Those of the clients that start from now on.
     pub layout: Layout,
     pub max_in_flight: usize,
+    /// The gap between the clients' signed batches, if those are paced.
+    pub gap: Option<Micros>,
     /// How many messages have been answered, and the most that were under way at once.
     pub messages: usize,
     pub peak: usize,
@@ -151,6 +153,7 @@ impl World {
             fate,
             layout,
             max_in_flight: 1 << 17,
+            gap: None,
             messages: 0,
             peak: 0,
             putter: executor(PUTTER, true, PATIENCE).1,
@@ -403,7 +406,9 @@ impl World {
         while has_moved {
             for client in (0..self.clients.len()).chain([PUTTER]) {
                 let mut new = Vec::new();
+                let boarding = self.gap.map(|gap| (now.steady + 1).next_multiple_of(gap));
                 let Some(executor) = self.executor(client) else { continue };
+                executor.board_at(boarding);
                 executor.run(now, |token, id, operation, by| {
                     new.push((token, id, operation, *by.start()))
                 });

@@ -332,6 +332,7 @@ impl World {
         self.oracle.leads.note_clock(index, skew, client.eras().latest());
         let mut outputs = Vec::new();
         let mut certificates = Vec::new();
+        executor.board_at(client.next_boarding(now));
         self.bank
             .run(index, now, executor, |token, id, it, by| client.submit(now, token, id, it, by));
         executor.woken(|id| client.wake(id));

@@ -128,6 +128,12 @@ impl Pacing {
         self.is_on.then(|| (now.steady + look - now.wall % look, FULL / 2))
     }
 
+    /// When operations must next begin, if their prepares and signed writes are to leave together.
+    pub(crate) fn next_boarding(&self, now: Now) -> Option<Micros> {
+        let gap = self.gaps().signed;
+        self.is_on.then(|| now.steady + gap - (now.wall + LAG) % gap)
+    }
+
     /// How long replies may do so.
     pub(crate) fn rest(&self) -> Micros {
         if self.is_on { REST } else { 0 }

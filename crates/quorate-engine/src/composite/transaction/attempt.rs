@@ -205,7 +205,7 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     }
     handle.with(|it| {
         it.scheduler.release(&handle, &taken, |_| false);
-        it.scheduler.retry(&handle, retries);
+        it.scheduler.end(&handle, retries);
     });
     clean_up.await;
 }

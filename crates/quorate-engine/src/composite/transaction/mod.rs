@@ -78,7 +78,7 @@ pub const PATIENCE: Micros = 250 * MILLISECOND;
 pub(super) struct Transactions {
     admission: Admission,
     held: super::held::Total,
-    scheduler: Scheduler,
+    pub(super) scheduler: Scheduler,
     statuses: Statuses,
     groups: Groups,
     pace: Pace,

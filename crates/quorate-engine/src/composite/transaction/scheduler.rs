@@ -4,8 +4,8 @@
 //! transaction waits for one. Those that can go on at the same time become the *members* of one
 //! attempt, so a hot key is locked once for hundreds of them.
 //!
-//! The attempts of one turn of the executor begin together, as an *epoch*. They share their lookups and the writes
-//! of one status record, and those with no key in common still fail apart.
+//! While the client paces its batches, attempts begin together in *epochs*, just before a batch leaves. They then
+//! share their lookups and the writes of one status record. Those with no key in common still fail apart.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -38,6 +38,8 @@ use quorate_protocol::time::{Micros, SECOND};
 pub(super) const MAX_MERGED_KEYS: usize = 4096;
 /// So many members that wait for keys are a crowd.
 const CROWD: usize = 512;
+/// An epoch begins at once when so many keys have come for each group, since they fill a batch.
+const FULL_EPOCH: usize = 256;
 /// For how long attempts lock a key that they only read, after it has failed a validation.
 const CONTENDED: Micros = SECOND;
 
@@ -177,7 +179,9 @@ impl Member {
     }
 }
 
-pub(super) struct Scheduler {
+pub(in crate::composite) struct Scheduler {
+    /// How many attempts have yet to end.
+    running: usize,
     /// The keys that attempts have, each with whoever [waits for its intent](Self::heir). It is never iterated.
     taken: Table<Id, Option<oneshot::Sender<()>>>,
     /// The keys that members wait for. It is never iterated.
@@ -185,24 +189,29 @@ pub(super) struct Scheduler {
     waiting: VecDeque<Member>,
     /// Whether any of those may be able to go on.
     has_moved: bool,
-    /// Those that have come since the last epoch.
-    arrivals: Vec<Member>,
-    /// Whether a task is about to begin the next.
-    is_due: bool,
+    /// Those that have come since the last epoch, and how many keys they have.
+    arrivals: (Vec<Member>, usize),
+    /// Present while a task waits to begin the next epoch. Dropping what it holds ends the wait.
+    next_epoch: Option<Option<oneshot::Sender<()>>>,
+    pub(in crate::composite) next_boarding: Option<Micros>,
     /// The keys that are locked for those who read them, and until when.
     contended: BTreeMap<Id, Micros>,
 }
 
 impl Scheduler {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiting, has_moved, arrivals, is_due, contended) = Default::default();
+        let (waiting, has_moved, arrivals, next_epoch, next_boarding, contended) =
+            Default::default();
+        let (taken, wanted) = (table(seed), table(seed));
         Self {
-            taken: table(seed),
-            wanted: table(seed),
+            running: 0,
+            taken,
+            wanted,
             waiting,
             has_moved,
             arrivals,
-            is_due,
+            next_epoch,
+            next_boarding,
             contended,
         }
     }
@@ -244,23 +253,33 @@ impl Scheduler {
 
     /// Has the next epoch start an attempt for `member`, unless it must wait for its keys.
     pub(super) fn admit(&mut self, handle: &Handle, member: Member) {
-        self.arrivals.push(member);
+        self.arrivals.1 += member.claims.len();
+        self.arrivals.0.push(member);
         self.plan_epoch(handle);
     }
 
-    /// An epoch begins once the tasks that are ready have run.
+    /// An epoch begins once the tasks that are ready have run. It waits for the client's next batch only beside
+    /// other attempts, so a lone caller never does.
     fn plan_epoch(&mut self, handle: &Handle) {
-        if !std::mem::replace(&mut self.is_due, true) {
-            let own = handle.clone();
-            handle.spawn(async move { own.with(|it| it.scheduler.begin_epoch(&own)) });
+        let may_wait = self.running > 0 && self.arrivals.1 < FULL_EPOCH * handle.groups();
+        let time = self.next_boarding.filter(|_| may_wait);
+        match &mut self.next_epoch {
+            Some(wait) => _ = wait.take_if(|_| time.is_none()),
+            None => {
+                let ((wait, ended), own) = (oneshot::channel(), handle.clone());
+                self.next_epoch = Some(Some(wait));
+                handle.spawn(async move {
+                    select(own.sleep_until(time.unwrap_or(0)), ended).await;
+                    own.with(|it| it.scheduler.begin_epoch(&own));
+                });
+            }
         }
     }
 
     /// An arrival that shares no key with another transaction gets an attempt of its own. The others are merged.
     fn begin_epoch(&mut self, handle: &Handle) {
-        let (now, mut arrivals) = (handle.now().steady, std::mem::take(&mut self.arrivals));
-        self.is_due = false;
-        let keys = arrivals.iter().map(|member| member.claims.len()).sum();
+        let (now, (mut arrivals, keys)) = (handle.now().steady, std::mem::take(&mut self.arrivals));
+        self.next_epoch = None;
         let mut is_shared =
             Table::<Id, bool>::with_capacity_and_hasher(keys, self.taken.hasher().clone());
         for member in &mut arrivals {
@@ -294,6 +313,7 @@ impl Scheduler {
     }
 
     fn start(&mut self, handle: &Handle, members: Vec<Member>) {
+        self.running += 1;
         self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, None)));
         let deadline = members.iter().map(|member| member.term.deadline).max().unwrap_or(0);
         members.iter().for_each(|member| member.running_until.set(Some(deadline)));
@@ -363,14 +383,15 @@ impl Scheduler {
         Some(saved)
     }
 
-    /// Takes back the members that an attempt has left. It has released its keys.
-    pub(super) fn retry(&mut self, handle: &Handle, retries: Retries) {
+    /// Notes the end of an attempt, which has released its keys.
+    pub(super) fn end(&mut self, handle: &Handle, retries: Retries) {
+        self.running -= 1;
         self.has_moved |= !retries.is_empty();
         retries.last.into_iter().for_each(|member| self.enqueue(member));
         let first = retries.first.len();
         retries.first.into_iter().for_each(|member| self.enqueue(member));
         self.waiting.rotate_right(first);
-        if self.has_moved {
+        if self.has_moved || self.next_epoch.is_some() {
             self.plan_epoch(handle);
         }
     }
