@@ -11,7 +11,7 @@ A transaction even gave a cutoff as an ordinary reply.
 **The fix.** The rule is turned round. A failure refuses the later writes unless it is marked as *isolated*, as those for a limit, a quota, a right and a damaged record are.
 
 One cutoff is isolated too. If a plain write of one key was ended by an overwrite, the keys hold what they would if it had been applied just before. To halt there would drop the rest of a pipeline of Jedis or ioredis, which raise no error, for one
-key that was set during a stall. A cutoff's lag tells an overwrite from a settle. A gateway with a fast clock can make an earlier overwrite look later, and the writes behind then go on.
+key that was set during a stall. A cutoff's lag tells an overwrite from a settle.
 
 **Tests.** `no_write_follows_one_that_another_connection_has_ended` and `no_write_follows_one_that_failed_through_no_fault_of_its_own` fail without the fix. Two tests expected an `MSET` to follow an ended one, and now expect that only of unordered pipelines.
 
@@ -40,6 +40,21 @@ The writes behind a refused one go on only if that time is from before it. The r
 | A time in each cutoff | Six would no longer fit, and old annotations of 120 bytes would be ambiguous |
 | One time after the cutoffs | Chosen. Six cutoffs leave 7 of the 127 bytes. Earlier releases skip them, and a key that is only ever `SET` has none |
 
-An overwrite whose time lies in the future no longer counts, since it is from a fast clock and may be from before the write. One from a clock that is ahead by less than the write has waited still does.
+`no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended` has 36 pairs of a write and what ends it, and failed before.
 
-`no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended` now has 36 pairs of a write and what ends it. It and `no_write_follows_one_that_an_earlier_overwrite_with_a_fast_clock_has_ended` failed before.
+## Only one clock can show which came first
+
+The rule still took another gateway's word for when an overwrite came. A `SET` through a gateway whose clock was 500 ms ahead ended a half-closed caller's *later* `INCR`, and the debit behind that ran.
+The first fix distrusted only times that lay in the future, which left every clock that is ahead by less than the write has waited. A pause of the gateway had the same effect with one clock, since a write counted as having come when the pause began.
+
+| Option | Verdict |
+|---|---|
+| Trust another gateway's time less a margin | No bound on its clock is enforced, and the promises let a clock only delay or fail a call |
+| Ask the replicas how old the overwrite is | That needs no agreement of clocks, but a new field in every answer, and the overwrite must still be the key's top |
+| Halt behind every ended write | The simplest. But a live `SET` would then drop the rest of a bulk load, even with one gateway |
+| Go on only behind the same gateway's overwrite, received after the write was read | Chosen |
+
+The price is that an overwrite through another gateway halts the pipeline. It ends only a write that was given up or has waited a whole timeout, so its caller is no worse off than after any timeout.
+Jedis and ioredis show that only in their replies. `a_write_that_has_waited_out_a_stall_replaces_no_later_one` therefore now expects the next write to be refused too, unless pipelines are unordered, as 0.4.1's were.
+
+`no_write_follows_one_that_an_earlier_overwrite_with_a_fast_clock_has_ended` and `an_overwrite_during_a_pause_ends_a_write_and_may_still_be_from_before_it` failed before.

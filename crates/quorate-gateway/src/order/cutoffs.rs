@@ -170,14 +170,13 @@ impl Cutoffs {
         earliest + KEPT / 2 < write.now || self.each.iter().any(ends)
     }
 
-    /// Whether there are cutoffs from after a write was received, and plain overwrites have left them all. The key
-    /// then holds what it would if the write had been applied just before the last. One that lies in the future
-    /// is from a fast clock, and may be from before the write.
+    /// Whether the write's own gateway has left a cutoff after it had the write, and only plain overwrites have left
+    /// any since. The key then holds what it would if the write had been applied just before that one. Another
+    /// gateway's cutoff shows nothing, since a fast clock makes an earlier overwrite look later.
     pub(crate) fn show_overwrite_since(&self, write: &Write) -> bool {
-        let since = write.received.earliest;
+        let is_own = |it: &&Cutoff| it.source.gateway == write.source.gateway;
         self.last_used <= write.by_wall_clock().received.earliest
-            && self.each.iter().any(|it| since < it.time)
-            && self.each.iter().all(|it| it.time <= write.now.max(write.received.at))
+            && self.each.iter().filter(is_own).any(|it| write.received.at < it.time)
     }
 
     /// A gateway whose clock was set back leaves two cutoffs. One keeps the order of its own commands, and
@@ -240,6 +239,21 @@ mod tests {
         assert_eq!(cutoffs.encode(), pinned.concat());
         cutoffs.raise(&write(1, 2, SECOND + 3, false), Reach::GivenUp, false);
         assert_eq!(cutoffs.encode(), [pinned.concat(), vec![67, 66, 15, 0, 0, 0, 0]].concat());
+    }
+
+    #[test]
+    fn an_overwrite_during_a_pause_ends_a_write_and_may_still_be_from_before_it() {
+        let mut cutoffs = Cutoffs::default();
+        cutoffs.raise(&write(1, 2, START + SECOND, false), Reach::Overdue, true);
+        let read_at = |at| Write {
+            received: Received { at, earliest: START },
+            now: START + 3 * SECOND,
+            ..write(1, 1, START, true)
+        };
+        for (at, is_later) in [(START, true), (START + 2 * SECOND, false)] {
+            assert!(cutoffs.end(&read_at(at)));
+            assert_eq!(cutoffs.show_overwrite_since(&read_at(at)), is_later);
+        }
     }
 
     #[test]

@@ -44,7 +44,12 @@ async fn a_write_that_has_waited_out_a_stall_replaces_no_later_one() {
     assert_eq!(gateway.sibling(0).connect().ask("MSET k new i 1").await, "+OK|");
     sleep(STALL).await;
     let replies = peer.ask("MGET k j").await;
-    assert!(replies.starts_with("-NOTAPPLIED") && replies.ends_with("|+OK|*2|$3|new|$3|old|"));
+    // Nothing shows that another gateway's overwrite came later, so in order no write may follow the ended one.
+    let (second, j) =
+        if crate::tests::IS_ORDERED.get() { ("-NOTAPPLIED", "$-1") } else { ("+OK", "$3|old") };
+    let replies: Vec<_> = replies.splitn(3, '|').collect();
+    assert!(replies[0].starts_with("-NOTAPPLIED") && replies[1].starts_with(second), "{replies:?}");
+    assert_eq!(replies[2], format!("*2|$3|new|{j}|"));
 }
 
 #[apply(both_modes)]

@@ -209,14 +209,15 @@ async fn no_write_follows_one_that_another_connection_has_ended() {
 }
 
 /// Whether a pipeline's later write runs, once another connection's `enders` have ended its `write` of the key `a`.
-async fn goes_on_behind(write: &str, enders: &str) -> bool {
+async fn goes_on_behind(write: &str, enders: &str, is_same_gateway: bool) -> bool {
     let gateway = Gateway::new();
-    let mut other = gateway.sibling(0).connect();
+    let mut other = if is_same_gateway { gateway.connect() } else { gateway.sibling(0).connect() };
     other.ask("INCR a").await;
     gateway.script([Fate::After(1000)]);
     let mut closed =
         gateway.send_and_close(&format!("SETTLE slow|{write}|SETTLE next|DECR b")).await;
-    sleep(Duration::from_millis(500)).await;
+    // An ender first waits half a timeout for its own gateway's write.
+    sleep(Duration::from_millis(if is_same_gateway { 100 } else { 500 })).await;
     for command in enders.split('|') {
         assert!(!other.ask(command).await.starts_with('-'));
         sleep(MOMENT).await;
@@ -240,22 +241,29 @@ async fn no_debit_follows_a_credit_that_a_drain_of_its_key_has_ended() {
             "GETDEL a|SET a 0",
             "ERASE a",
         ] {
-            assert!(!goes_on_behind(credit, drain).await, "{credit}, {drain}");
+            for is_same_gateway in [false, true] {
+                assert!(!goes_on_behind(credit, drain, is_same_gateway).await, "{credit}, {drain}");
+            }
         }
         for overwrite in ["SET a 0", "MSET a 0 c 0", "MULTI\nINCR c\nSET a 0\nEXEC"] {
-            assert!(goes_on_behind(credit, overwrite).await, "{credit}, {overwrite}");
+            assert!(goes_on_behind(credit, overwrite, true).await, "{credit}, {overwrite}");
+            assert!(!goes_on_behind(credit, overwrite, false).await, "{credit}, {overwrite}");
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_write_follows_one_that_an_earlier_overwrite_with_a_fast_clock_has_ended() {
-    let gateway = Gateway::new();
-    assert_eq!(gateway.sibling(60_000).connect().codes("SET a 0").await, "+OK");
-    gateway.script([Fate::After(1000)]);
-    let mut closed = gateway.send_and_close("SETTLE slow|INCR a|SETTLE next|DECR b").await;
-    assert!(closed.first_lines(4).await[1].starts_with("-NOTAPPLIED another connection"));
-    assert_eq!(gateway.connect().codes("EXISTS b").await, ":0");
+    // The first clock is ahead by less than the write waits.
+    for (ahead, write) in [(500, "INCR a"), (500, "SET a 1"), (60_000, "INCR a")] {
+        let gateway = Gateway::new();
+        assert_eq!(gateway.sibling(ahead).connect().codes("SET a 0").await, "+OK");
+        gateway.script([Fate::After(1000)]);
+        let pipeline = format!("SETTLE slow|{write}|SETTLE next|DECR b");
+        let mut closed = gateway.send_and_close(&pipeline).await;
+        assert!(closed.first_lines(4).await[1].starts_with("-NOTAPPLIED another connection"));
+        assert_eq!(gateway.connect().codes("EXISTS b").await, ":0", "{ahead} {write}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
