@@ -103,6 +103,12 @@ impl Finish<Option<Content>> {
     }
 }
 
+impl Finish<bool> {
+    pub(crate) fn wrote() -> Self {
+        Self::write(|it| Ok(it.certificate.is_some()))
+    }
+}
+
 impl Finish<Certificate> {
     pub(crate) fn put() -> Self {
         Self::write(|it| {

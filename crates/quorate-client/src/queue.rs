@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Instant;
 
 use prefetch_index::prefetch_index;
-use quorate_engine::composite::{Answer, Call, Mode, Update, Verdict};
+use quorate_engine::composite::{Answer, Call, Consent, Mode, Update, Verdict};
 use quorate_engine::envelope::{Annotated, Content};
 use quorate_engine::transactions::version::{Change, History, Version};
 use quorate_protocol::slab::Slab;
@@ -13,7 +13,7 @@ use quorate_protocol::time::{Micros, Now};
 
 use crate::client::{check_limits, micros, put};
 use crate::link::{Completion, Ended, Submission};
-use crate::pending::Finish;
+use crate::pending::{Finish, Pending};
 use crate::{Client, Error, Id, Provenance, Reason, Times};
 
 type Value = Option<Content>;
@@ -34,6 +34,10 @@ pub enum Rewrite {
 }
 
 impl Rewrite {
+    fn size(self) -> usize {
+        if let Self::Overwrite(size) = self { size } else { 0 }
+    }
+
     fn mode(self) -> Mode {
         match self {
             Self::Update => Mode::Modify,
@@ -48,6 +52,26 @@ fn rewritten(found: &Version, function: impl FnOnce(&mut Annotated) -> bool) -> 
     let mut key = Annotated { content, annotation: found.annotation.to_vec() };
     let writes = function(&mut key);
     Ok(writes.then(|| Change { annotation: key.annotation.into(), ..key.content.into() }))
+}
+
+impl Client {
+    /// Like [`Queue::rewrite`], for another client, whose `consent` it needs. `function` is given the times if it
+    /// `needs_times`. The result is whether it wrote.
+    #[doc(hidden)]
+    pub fn rewrite_for(
+        &self,
+        (name, consent): (&[u8], Consent),
+        (kind, needs_times): (Rewrite, bool),
+        mut function: impl FnMut(&mut Annotated, Option<Times>) -> bool + Send + 'static,
+    ) -> Pending<bool> {
+        let run = move |found: &Version, times: Option<Times>| {
+            rewritten(found, |key| function(key, times.filter(|_| needs_times))).into()
+        };
+        let (function, consent, bytes) = (Box::new(run), Some(consent), kind.size());
+        let bare = Update::new(name, kind.mode(), |_| Ok(None));
+        let update = Update { function, needs_times, bytes, consent, ..bare };
+        self.submit(self.id(name), update.into(), name.len() + bytes, Finish::wrote())
+    }
 }
 
 /// A completion queue, for a caller that keeps many operations in flight.
@@ -191,7 +215,7 @@ impl Queue {
     }
 
     fn note_update(&mut self, tag: u64, deadline: Instant, kind: Rewrite, update: Update) {
-        let size = if let Rewrite::Overwrite(size) = kind { size } else { 0 };
+        let size = kind.size();
         let bytes = check_limits(&update.name, []).map(|bytes| bytes + size);
         let id = self.client.id(&update.name);
         let call = || Update { bytes: size, ..update }.into();

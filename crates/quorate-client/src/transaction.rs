@@ -234,6 +234,12 @@ impl Client {
         Running(self.spawner().resolve(self.deadline(), id).boxed(), None)
     }
 
+    /// The same for what another client has asked [consent](quorate_engine::composite::Consent) for.
+    #[doc(hidden)]
+    pub fn resolve_effect(&self, effect: quorate_engine::composite::Effect) -> Running<bool> {
+        Running(self.spawner().resolve_effect(self.deadline(), effect).boxed(), None)
+    }
+
     /// Looks for transactions that crashed clients have left, and finishes or aborts those that an
     /// earlier call also found, before it returns. Gateways do so once a second.
     /// It also begins to free some unused pages of long lists. After a restore or a salvage, it has every key read

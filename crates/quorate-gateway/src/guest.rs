@@ -7,8 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::FutureExt;
-use quorate_client::TransactionId;
-use quorate_engine::composite::Consent;
+use quorate_engine::composite::{Consent, Effect};
 use quorate_protocol::time::Micros;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -24,12 +23,12 @@ pub(crate) struct Proposal {
     pub(crate) replies: Vec<Outcome>,
 }
 
-/// Asks whether an attempt may commit a proposal.
+/// Asks whether a proposal may take effect.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Question {
     /// The origin's number for the command.
     pub(crate) number: u64,
-    pub(crate) attempt: TransactionId,
+    pub(crate) effect: Effect,
     pub(crate) proposal: Proposal,
 }
 
@@ -80,12 +79,16 @@ impl Guest {
         self.progress().proposal.replies = replies;
     }
 
+    pub(crate) fn take_replies(&self) -> Vec<Outcome> {
+        std::mem::take(&mut self.progress().proposal.replies)
+    }
+
     /// Asks the origin about the last run.
     pub(crate) fn consent(self: Arc<Self>) -> Consent {
-        Arc::new(move |attempt| {
+        Arc::new(move |effect| {
             let ((sender, answer), proposal) =
                 (oneshot::channel(), self.progress().proposal.clone());
-            _ = self.questions.send((Question { number: self.number, attempt, proposal }, sender));
+            _ = self.questions.send((Question { number: self.number, effect, proposal }, sender));
             answer.map(|answer| answer == Ok(true)).boxed()
         })
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, TryFutureExt};
-use quorate_client::{Content, Declared, History, Pager, Reason, TransactionId};
+use quorate_client::{Content, Declared, Error, History, Pager, Reason, TransactionId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::budget::{Charge, NO_MEMORY, Purpose};
@@ -183,9 +183,14 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
 
 /// Whether a transaction has committed, however long that takes to learn, unless nothing can tell.
 pub(crate) async fn resolve(clients: &Current, id: TransactionId) -> Option<bool> {
+    until_resolved(|| clients.borrow().all[0].resolve(id)).await
+}
+
+pub(crate) async fn until_resolved<F: Future<Output = Result<bool, Error>>>(
+    resolve: impl Fn() -> F,
+) -> Option<bool> {
     loop {
-        let resolving = clients.borrow().all[0].resolve(id);
-        match resolving.await {
+        match resolve().await {
             Ok(has_committed) => return Some(has_committed),
             Err(error) if *error.reason() == Reason::Unresolvable => return None,
             Err(_) => sleep(RESOLVE_AGAIN).await,

@@ -8,6 +8,7 @@ mod access;
 mod budget;
 mod checkups;
 mod collections;
+mod consent;
 mod crowds;
 mod executors;
 mod expiry;

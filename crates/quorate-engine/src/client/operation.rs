@@ -1,12 +1,13 @@
 //! What a caller can do to one key, and what it gets back. Plaintexts are opaque here.
 
+use std::task::Poll;
+
 use bytes::Bytes;
 
 use super::Token;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::bounds::Horizon;
-use quorate_protocol::formats::write::Flags;
-use quorate_protocol::formats::write::LONGEST_TRAIL;
+use quorate_protocol::formats::write::{Flags, LONGEST_TRAIL, Link};
 use quorate_protocol::record::Fingerprint;
 pub use quorate_protocol::register::Saved;
 use quorate_protocol::register::{Goal, Parent, Purpose};
@@ -79,6 +80,12 @@ pub trait Host {
     /// Calls the function of the write that was submitted with this token, and has yet to end.
     fn decide(&mut self, token: Token, turn: &Turn) -> Decision;
 
+    /// Whether `write` may be signed, which holds what that function last answered. It is called only for a write
+    /// that [needs consent](Write::needs_consent), and again whenever the key is woken.
+    fn consent(&mut self, _: Token, _write: &Link) -> Poll<bool> {
+        Poll::Ready(false)
+    }
+
     /// Whether nobody waits for that write any longer. It then fails rather than wait behind a rival.
     fn is_left(&self, _: Token) -> bool {
         false
@@ -124,6 +131,11 @@ pub struct Write {
     pub longest_hold: Micros,
     /// How long rivals should wait for its turn, if 250 ms may be too short. They wait 2 s at most.
     pub turn: Option<Micros>,
+    /// Whether its effect is signed only with the [host's consent](Host::consent). After a refusal it fails.
+    pub needs_consent: bool,
+    /// Another client's write, which counts as the result of its function. So it has a certificate if that has taken
+    /// effect, and its function is called only once that never will.
+    pub adopted: Option<Box<Link>>,
 }
 
 impl Write {
@@ -149,6 +161,8 @@ impl Write {
             is_prompt: false,
             longest_hold: 100 * MILLISECOND,
             turn: None,
+            needs_consent: false,
+            adopted: None,
         }
     }
 }

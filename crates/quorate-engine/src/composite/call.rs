@@ -7,6 +7,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use smallvec::SmallVec;
 
+use super::Consent;
 use crate::client::{Operation, Success, Times};
 use crate::envelope::{Content, Space};
 use crate::error::Reason;
@@ -86,6 +87,8 @@ pub struct Update {
     pub bytes: usize,
     /// See [`Call::is_admitted`].
     pub is_admitted: bool,
+    /// Without this it has no effect. It is for a client that writes a busy key for others.
+    pub consent: Option<Consent>,
 }
 
 impl Update {
@@ -124,6 +127,7 @@ impl Update {
             required: None,
             bytes: 0,
             is_admitted: false,
+            consent: None,
         }
     }
 

@@ -9,6 +9,7 @@ use std::task::{Context, Poll, Waker};
 
 use super::turn::Exchange;
 use crate::client::{Cause, Decision, Failure, Operation, Success, Turn};
+use quorate_protocol::formats::write::Link;
 use quorate_protocol::map::{GroupId, Layout};
 use quorate_protocol::record::Id;
 use quorate_protocol::slab::Slab;
@@ -24,6 +25,11 @@ pub(super) type Ended = Result<Success, Failure>;
 /// A write's function that stays on the executor's thread.
 pub(super) trait Decide {
     fn decide(self: Rc<Self>, turn: &Turn) -> Decision;
+
+    /// See [`Host::consent`](crate::client::Host::consent).
+    fn consent(self: Rc<Self>, _: &Link) -> Poll<bool> {
+        Poll::Ready(false)
+    }
 }
 
 /// Who decides what a hosted write writes.

@@ -21,12 +21,14 @@ use rand::{Rng, SeedableRng};
 
 use super::call::{Answer, Call, Name};
 use super::calls::{self, Calls, Decide, Decider, Ended, Slot};
+use super::consent::Consent;
 use super::read;
-use super::transaction::{Consent, MAX_TRANSACTION_BYTES, Transactions};
+use super::transaction::{MAX_TRANSACTION_BYTES, Transactions};
 use super::write::Writer;
 use crate::client::{Cause, Decision, Host, Operation, Output, Success, Token, Turn};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
+use quorate_protocol::formats::write::Link;
 use quorate_protocol::map::{GroupId, Layout};
 use quorate_protocol::record::Id;
 use quorate_protocol::register::Saved;
@@ -557,6 +559,17 @@ impl Host for Executor {
             }
         };
         function.decide(turn)
+    }
+
+    fn consent(&mut self, token: Token, write: &Link) -> Poll<bool> {
+        let decider = |slot| match &self.handle.shared.calls.borrow().slots[slot].decider {
+            Decider::Function(function) => function.clone(),
+            _ => unreachable!("only an update needs consent"),
+        };
+        match self.waiters.get(&token) {
+            Some(Waiter::Update(writer)) => writer.clone().consent(write),
+            _ => decider(own_slot(token).expect("only an update needs consent")).consent(write),
+        }
     }
 
     fn is_left(&self, token: Token) -> bool {

@@ -7,6 +7,7 @@
 
 mod call;
 mod calls;
+mod consent;
 mod cut;
 mod executor;
 mod held;
@@ -20,12 +21,13 @@ mod window;
 mod write;
 
 pub use self::call::{Answer, Call, Mode, Name, Update, Verdict};
+pub use self::consent::{Consent, Effect};
 pub use self::cut::{Copied, Decisions, Overtaken};
 pub use self::executor::{Budget, Executor, Jobs, Namer, Setup, Spawned, Spawner};
 pub use self::position::ScanPosition;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
 pub use self::transaction::{
-    Commitment, Committed, Consent, Declared, DeclaredFn, Keep, Kept, MAX_TRANSACTION_BYTES,
+    Commitment, Committed, Declared, DeclaredFn, Keep, Kept, MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_KEYS, Note, PATIENCE, Provenance, Seen, Transaction,
 };
 pub use self::update::update;

@@ -3,13 +3,14 @@
 //! An update that meets an intent keeps its turn while a task learns the attempt's decision. So it keeps its
 //! place among the key's updates, and a stream of transactions can't starve it.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::task::{Poll, ready};
 
 use super::call::{Answer, Mode, Update, Verdict};
 use super::calls::{Decide, Decider, Ended};
+use super::consent::Effect;
 use super::executor::{Handle, Timing};
 use super::transaction::{renew, version_under};
 use crate::client::{Cause, Decision, Found, Growth, Operation, Replacement, Times, Turn, Write};
@@ -21,6 +22,7 @@ use crate::transactions::version::{Body, Change, Premise, Stamp, Version};
 use crate::transactions::writes::{self, UpdateStep};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Horizon;
+use quorate_protocol::formats::write::Link;
 use quorate_protocol::record::{self, Id, MAX_NAME, MAX_VALUE};
 use quorate_protocol::register::{Goal, Parent, Purpose, Saved};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -45,6 +47,8 @@ struct State {
     lock: Option<Box<Lock>>,
     progress: Progress,
     bytes_read: usize,
+    /// The answer to its last question, if its function has not run since that.
+    consent: Option<Rc<Cell<Poll<bool>>>>,
 }
 
 /// The last intent that an update has met.
@@ -76,6 +80,7 @@ impl Decide for Writer {
     fn decide(self: Rc<Self>, turn: &Turn) -> Decision {
         let mut state = self.lock();
         state.bytes_read = state.bytes_read.max(turn.found.bytes().map_or(0, <[u8]>::len));
+        state.consent = None;
         let failed = |error| (Progress::Failed(error), Decision::Keep);
         let decision;
         (state.progress, decision) = state.decide(turn).unwrap_or_else(failed);
@@ -84,12 +89,29 @@ impl Decide for Writer {
         }
         decision
     }
+
+    fn consent(self: Rc<Self>, write: &Link) -> Poll<bool> {
+        let State { id, update, consent, .. } = &mut *self.lock();
+        let ask = || {
+            let consent = update.consent.as_ref().expect("it needs consent");
+            let question = consent(Effect::Write(*id, write.clone().into()));
+            let (answer, handle, id) =
+                (Rc::new(Cell::new(Poll::Pending)), self.handle.clone(), *id);
+            let own = answer.clone();
+            self.handle.spawn(async move {
+                own.set(Poll::Ready(question.await));
+                handle.wake(id);
+            });
+            answer
+        };
+        consent.get_or_insert_with(ask).get()
+    }
 }
 
 impl Writer {
     pub(super) fn new(handle: &Handle, id: Id, update: Update, timing: Timing) -> Rc<Self> {
-        let state =
-            State { id, update, timing, lock: None, progress: Progress::Again(0), bytes_read: 0 };
+        let (progress, (lock, bytes_read, consent)) = (Progress::Again(0), Default::default());
+        let state = State { id, update, timing, lock, progress, bytes_read, consent };
         Rc::new(Self { handle: handle.clone(), state: state.into() })
     }
 
@@ -103,8 +125,11 @@ impl Writer {
         let plain = Write::hosted();
         let longest_hold = if is_slow { plain.longest_hold } else { LONGEST_HOLD };
         let (goal, takes_rubbish) = (mode.goal(), mode.ignores_content());
-        let mut operation =
-            Write { goal, bytes, takes_rubbish, longest_hold, is_prompt: !is_slow, ..plain }.into();
+        // It asks while its batch gathers, and the key is likely to be written again soon.
+        let needs_consent = self.lock().update.consent.is_some();
+        let (is_prompt, keeps_promise) = (!is_slow && !needs_consent, needs_consent);
+        let plain = Write { is_prompt, keeps_promise, needs_consent, ..plain };
+        let mut operation = Write { goal, bytes, takes_rubbish, longest_hold, ..plain }.into();
         if mode == Mode::Settle {
             operation = Operation::Overdraw(Growth::Create, Box::new(operation));
         }
@@ -147,7 +172,8 @@ impl Writer {
             let times = Times { later: times.later + (clock.now().steady - began), ..times };
             own.lock().renewal(found, public, times)
         };
-        Ok(renew(handle, name, function).await?.map(Saved::from))
+        let consent = self.lock().update.consent.clone();
+        Ok(renew(handle, (name, consent), function).await?.map(Saved::from))
     }
 
     /// Learns what follows the intent that it has met, and has its function called again.

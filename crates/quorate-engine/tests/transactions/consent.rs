@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use futures_channel::oneshot;
 use futures_util::FutureExt;
-use quorate_engine::composite::{Consent, PATIENCE, Spawner, Update};
+use quorate_engine::composite::{Consent, Effect, PATIENCE, Spawner, Update};
 use quorate_engine::transactions::attempt::Attempt;
 use quorate_engine::transactions::cleanup::CleanupStep;
 use quorate_engine::transactions::id::TransactionId;
@@ -25,7 +25,8 @@ type Question = (TransactionId, oneshot::Sender<bool>);
 impl Origin {
     fn at(&self, home: &Spawner) -> Spawner {
         let own = self.clone();
-        home.clone().needing(Some(Arc::new(move |id| {
+        home.clone().needing(Some(Arc::new(move |effect| {
+            let Effect::Attempt(id) = effect else { unreachable!("they are transactions") };
             let (sender, answer) = oneshot::channel();
             own.0.lock().unwrap().push((id, sender));
             answer.map(|answer| answer == Ok(true)).boxed()

@@ -1,7 +1,7 @@
 //! A write that its origin has sent to a home.
 //!
-//! The home commits only an attempt to which the origin has consented, and asks about a second only once the
-//! first can't commit. So if the home falls silent, the last such attempt alone is in doubt. The origin
+//! The home gives it only an effect to which the origin has consented, and asks about a second only once the
+//! first can't succeed. So if the home falls silent, the last such effect alone is in doubt. The origin
 //! resolves it, and then gives the replies that it was shown, or has the write run again.
 
 use std::pin::pin;
@@ -10,8 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use quorate_client::Id;
 use quorate_client::keys::Role;
-use quorate_client::{Id, TransactionId};
+use quorate_engine::composite::Effect;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
@@ -35,19 +36,19 @@ pub(super) struct Assent {
     caller: Caller,
     latest: Instant,
     room: Reservation,
-    /// The last attempt to which it has consented, and the replies if that commits.
-    given: Option<(TransactionId, Vec<Outcome>)>,
+    /// The last effect to which it has consented, and the replies if that succeeds.
+    given: Option<(Effect, Vec<Outcome>)>,
 }
 
 impl Assent {
-    pub(super) fn answer(&mut self, attempt: TransactionId, proposal: Proposal) -> bool {
+    pub(super) fn answer(&mut self, effect: Effect, proposal: Proposal) -> bool {
         let Proposal { admitted, replies } = proposal;
         let holds =
             |(received, it): &(_, Vec<u8>)| self.caller.admits(*received, &Cutoffs::decode(it));
         let consents =
             Instant::now() < self.latest && admitted.iter().all(holds) && self.fits(&replies);
         if consents {
-            self.given = Some((attempt, replies));
+            self.given = Some((effect, replies));
         }
         consents
     }
@@ -240,13 +241,13 @@ impl Errand {
                     homes.with_hot(|keys| keys.get(key).map(|key| key.is_declined |= is_update));
                     return if has_time() { Err(self) } else { Ok(Err(overdue)) };
                 }
-                (Finish::Unknown, Some((attempt, replies))) => {
-                    let resolving = resolve(&homes, key, attempt);
+                (Finish::Unknown, Some((effect, replies))) => {
+                    let resolving = resolve(&homes, key, &effect);
                     match caller.wait_for(resolving, (!self.must_resolve()).then_some(latest)).await
                     {
                         Some(true) => return Ok(self.succeed(replies, assent.room)),
                         Some(false) => {}
-                        None => return Ok(Err(self.unknown(attempt))),
+                        None => return Ok(Err(self.unknown(effect))),
                     }
                 }
                 (Finish::Unknown | Finish::Committed, None) => {}
@@ -279,9 +280,11 @@ impl Errand {
     }
 
     /// The caller of an update is told to settle its key, as it is without a home.
-    fn unknown(&self, attempt: TransactionId) -> Failure {
-        match &self.operation {
-            Operation::Call(Call::Transact(it), _) if !it.may_update() => {
+    fn unknown(&self, effect: Effect) -> Failure {
+        match (&self.operation, effect) {
+            (Operation::Call(Call::Transact(it), _), Effect::Attempt(attempt))
+                if !it.may_update() =>
+            {
                 Failure::undecided(HOME_LOST, attempt)
             }
             _ => Failure::unknown(HOME_LOST),
@@ -289,16 +292,16 @@ impl Errand {
     }
 }
 
-/// It first asks the key's next home, since all origins would otherwise take turns on one status record.
-async fn resolve(homes: &Homes, key: Id, attempt: TransactionId) -> Option<bool> {
+/// It first asks the key's next home, since all origins would otherwise take turns on one record.
+async fn resolve(homes: &Homes, key: Id, effect: &Effect) -> Option<bool> {
     if let Some(link) = homes.home_of(key) {
         let deadline = Instant::now() + homes.settings.timeout / 3;
-        let sent = link.run(Job::Resolve(attempt), deadline, None);
+        let sent = link.run(Job::Resolve(effect.clone()), deadline, None);
         match sent.finish(sleep_until(deadline)).await {
             (Finish::Committed, _) => return Some(true),
             (Finish::Declined, _) => return Some(false),
             _ => {}
         }
     }
-    transact::resolve(&homes.settings.clients, attempt).await
+    transact::until_resolved(|| homes.resolver.resolve(homes.settings.client(), effect)).await
 }

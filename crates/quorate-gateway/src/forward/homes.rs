@@ -25,13 +25,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::hot::HotKeys;
 use super::link::{Link, Peer};
+use super::resolver::Resolver;
 use super::share::{Share, Sharer};
 use super::{SILENT_TICKS, Settings, roster};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// An update takes a round for each rival, and about seven at a home. So with fewer gateways than this it
+/// An update takes a round for each rival, and about two at a home. So with fewer gateways than this it
 /// stays at its origin, unless transactions hold its key for longer.
-const CROWD: usize = 8;
+const CROWD: usize = 4;
 /// While so many of a gateway's last 64 transactions had hot keys, the others *follow* them to the homes. Run
 /// here, they would make small batches, and hold up a home's large attempts on keys that are not yet hot.
 const FOLLOWED: u32 = 8;
@@ -63,6 +64,7 @@ pub(crate) struct Homes {
     met_rival: Notify,
     /// What it has last told its origins.
     pub(super) share: watch::Sender<Share>,
+    pub(super) resolver: Resolver,
     links_up: Gauge,
     pub(super) sent: Counter,
     pub(super) hosted: Counter,
@@ -147,8 +149,9 @@ impl Homes {
         let sharer = Sharer::new(settings.tick() * (SILENT_TICKS.0 + 1));
         let state =
             State { hot, routes, recent, crossed, tied_until, crossed_until, sharer }.into();
-        let (others, met_rival, share, links_up, sent, hosted) = Default::default();
-        let homes = Self { settings, state, others, met_rival, share, links_up, sent, hosted };
+        let (others, met_rival, share, resolver, links_up, sent, hosted) = Default::default();
+        let homes =
+            Self { settings, state, others, met_rival, share, resolver, links_up, sent, hosted };
         registry.register(
             "homes",
             "Gateways that take this one's hot writes",
@@ -255,6 +258,7 @@ impl Homes {
             let (State { hot, sharer, routes, .. }, now) = (&mut *self.state(), Instant::now());
             // Gateways that went by different maps would contend for the keys that have moved.
             routes.iter_mut().for_each(|routes| routes.map = map.clone());
+            self.resolver.review(now);
             sharer.beat(now);
             if sharer.is_review_due(now) {
                 sharer.review(now, cpu_time, hot.busiest());

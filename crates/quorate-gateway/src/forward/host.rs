@@ -1,10 +1,11 @@
-//! Runs an origin's jobs at a home. Every write is a transaction here, since only that can wait for consent.
+//! Runs an origin's jobs at a home. Each write waits for its consent.
 
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Cause, Content, Declared, Error, Kind, Pager};
+use quorate_client::{Annotated, Cause, Content, Declared, Error, Kind, Pager, Rewrite, Times};
+use quorate_commands::Pages;
 use tokio::time::Instant;
 
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
@@ -21,7 +22,7 @@ use crate::scripts::Scripts;
 use crate::transact::{Proposed, latest, transact};
 use crate::transaction::MAX_HELD;
 
-/// A transaction copies and decodes its key for each update in it, so those of larger values are declined.
+/// Each update copies and decodes its key, so those of larger values are declined.
 /// A list that is larger soon spills.
 const MAX_UPDATED: usize = 16 << 10;
 /// Roughly the memory that a job takes beyond its request.
@@ -52,8 +53,9 @@ impl Host {
             Job::Check(keys) => {
                 return checks::answer(self.resources.client_until(deadline), keys).await;
             }
-            Job::Resolve(attempt) => {
-                return match self.resources.client_until(deadline).resolve(attempt).await {
+            Job::Resolve(effect) => {
+                let client = self.resources.client_until(deadline);
+                return match self.homes.resolver.resolve(client, &effect).await {
                     Ok(true) => Finish::Committed,
                     Ok(false) => Finish::Declined,
                     Err(_) => Finish::Unknown,
@@ -90,7 +92,10 @@ impl Host {
             Work::Transact(packed) => packed,
             Work::Update { key, items, must_write, reading } => {
                 let batch = Batch::new(items.into(), judge, must_write, reading, room);
-                return update(key, batch, &self.resources, deadline).await;
+                return match batch.is_for_lists() {
+                    true => update_list(key, batch, &self.resources, deadline).await,
+                    false => update(key, batch, &self.resources, deadline).await,
+                };
             }
         };
         let Some(transaction) = packed.unpack(&self.scripts, judge) else { return Ok(Vec::new()) };
@@ -105,7 +110,48 @@ impl Host {
     }
 }
 
+/// Runs a whole batch, and gives whether to write the key. It gives no reply if the origin must run the batch.
+fn apply(
+    batch: &Batch,
+    key: &mut Annotated,
+    times: Option<Times>,
+    pages: &Pages,
+) -> (bool, Vec<Outcome>) {
+    let is_large = |it: &Content| it.bytes.len() > MAX_UPDATED && it.kind != Kind::List;
+    if key.content.as_ref().is_some_and(is_large) {
+        return Default::default();
+    }
+    let (is_written, replies) = (batch.apply_with(key, times, pages), batch.take_replies());
+    let is_whole = replies.len() == batch.items.len()
+        && replies.iter().map(size).sum::<usize>() <= MAX_FORWARDED;
+    if is_whole { (is_written, replies.into_vec()) } else { Default::default() }
+}
+
+/// It shares one write with the key's other updates, wherever those come from.
 async fn update(
+    key: Bytes,
+    batch: Batch,
+    resources: &Resources,
+    deadline: Instant,
+) -> Result<Vec<Outcome>, Failure> {
+    let guest = batch.judge.guest().expect("it comes from an origin");
+    let kind = if batch.is_blind() { Rewrite::Overwrite(batch.size()) } else { Rewrite::Update };
+    let (terms, own) = ((kind, batch.needs_time()), guest.clone());
+    let run = move |key: &mut Annotated, times| {
+        own.begin_run();
+        let (is_written, replies) = apply(&batch, key, times, &Pages::default());
+        own.end_run(replies);
+        is_written
+    };
+    let client = resources.writer_until(&key, deadline);
+    if client.rewrite_for((&key, guest.clone().consent()), terms, run).await? {
+        guest.note_commit();
+    }
+    Ok(guest.take_replies())
+}
+
+/// It is a transaction, since it may have to write the list's pages too.
+async fn update_list(
     key: Bytes,
     mut batch: Batch,
     resources: &Resources,
@@ -123,24 +169,13 @@ async fn update(
                     annotations: &mut [Vec<u8>],
                     written: &mut [bool],
                     _: &mut [_]| {
-        if contents[0]
-            .as_ref()
-            .is_some_and(|it| it.bytes.len() > MAX_UPDATED && it.kind != Kind::List)
-        {
-            return Poll::Ready(Vec::new());
-        }
         let mut new =
             Annotated { content: contents[0].clone(), annotation: annotations[0].clone() };
-        let (is_written, replies) =
-            (batch.apply_with(&mut new, None, &pages), batch.take_replies());
-        if replies.len() < batch.items.len()
-            || replies.iter().map(size).sum::<usize>() > MAX_FORWARDED
-        {
-            return Poll::Ready(Vec::new());
-        } else if is_written {
+        let (is_written, replies) = apply(&batch, &mut new, None, &pages);
+        if is_written {
             (contents[0], annotations[0], written[0]) = (new.content, new.annotation, true);
         }
-        Poll::Ready(replies.into_vec())
+        Poll::Ready(replies)
     };
     let replies = transact(
         (resources, pager),

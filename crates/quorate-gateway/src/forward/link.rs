@@ -334,10 +334,10 @@ impl Keeper {
                 let waiter = link.state().gets.try_remove(id as usize);
                 waiter.ok_or_else(|| io::Error::other("it answered no request"))?.end(ending);
             }
-            Response::Question(Question { number, attempt, proposal }) => {
+            Response::Question(Question { number, effect, proposal }) => {
                 let State { jobs, output, .. } = &mut *link.state();
                 let assent = jobs.get_mut(&number).and_then(|(_, assent)| assent.as_mut());
-                let is_given = assent.is_some_and(|assent| assent.answer(attempt, proposal));
+                let is_given = assent.is_some_and(|assent| assent.answer(effect, proposal));
                 write_frame(output, &Request::Consent(is_given));
             }
             Response::Finished(number, finish) => link.state().finish(number, finish),

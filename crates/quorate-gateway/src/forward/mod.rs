@@ -19,6 +19,7 @@ mod hot;
 mod link;
 mod origin;
 mod pipe;
+mod resolver;
 mod roster;
 mod share;
 #[cfg(test)]
@@ -29,7 +30,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_client::{Client, Id, Provenance, TransactionId};
+use quorate_client::{Client, Id, Provenance};
+use quorate_engine::composite::Effect;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::time::Micros;
 use quorate_protocol::wire::kind_and_id;
@@ -126,7 +128,7 @@ enum Job {
         caller: Write,
         work: Work,
     },
-    Resolve(TransactionId),
+    Resolve(Effect),
     /// Reads the clocks of these keys' groups.
     Check(Vec<Bytes>),
 }
@@ -165,7 +167,7 @@ enum Ending {
 /// How a job has ended.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Finish {
-    /// The attempt has committed that the origin last consented to, or asked about.
+    /// The effect has succeeded that the origin last consented to, or asked about.
     Committed,
     /// It has these replies, and has written nothing.
     Read(Vec<Outcome>),
@@ -173,7 +175,7 @@ enum Finish {
     Failed(Failure),
     /// The same, for a cause that need not stop the origin from running it.
     Declined,
-    /// Only resolving can tell whether an attempt that had consent has committed.
+    /// Only resolving can tell whether an effect that had consent has succeeded.
     Unknown,
     /// The agent's release does not know the job, and so has run none of it.
     Unsupported,

@@ -13,6 +13,39 @@ pub fn trail_after(parent: Fingerprint, undecided: Option<&Trail>) -> Trail {
     std::iter::once(parent).chain(further).collect()
 }
 
+/// A write that may give a call its effect.
+#[derive(Clone, Debug)]
+pub enum Own {
+    /// The call has made it.
+    Made(Arc<HashedWrite>),
+    /// Another client has made it, and the call only learns what became of it.
+    Adopted(Box<(Fingerprint, Link)>),
+}
+
+impl Own {
+    /// Its fingerprint.
+    pub fn fingerprint(&self) -> Fingerprint {
+        match self {
+            Self::Made(write) => write.rank().fingerprint,
+            Self::Adopted(write) => write.0,
+        }
+    }
+
+    /// Its header, and its ciphertext's digest.
+    pub fn link(&self) -> &Link {
+        match self {
+            Self::Made(write) => write.link(),
+            Self::Adopted(write) => &write.1,
+        }
+    }
+}
+
+impl From<HashedWrite> for Own {
+    fn from(write: HashedWrite) -> Self {
+        Self::Made(write.into())
+    }
+}
+
 /// Whether a write descends from one of a call's own.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lineage {
@@ -37,14 +70,16 @@ pub enum Lineage {
 /// `later` holds answers that were asked for after `start` was known.
 pub fn lineage<'a>(
     start: Fingerprint,
-    attempts: &[Arc<HashedWrite>],
+    attempts: &[Own],
     link: impl Fn(&Fingerprint) -> Option<&'a Link>,
     later: &Tally,
 ) -> Lineage {
-    let Some(first) = attempts.first().map(|own| own.header()) else { return Lineage::Excludes };
+    let Some(first) = attempts.first().map(|own| &own.link().header) else {
+        return Lineage::Excludes;
+    };
     let (mut trail, mut links) = (&[start][..], Vec::new());
     loop {
-        let is_named = |own: &Arc<HashedWrite>| trail.contains(&own.rank().fingerprint);
+        let is_named = |own: &Own| trail.contains(&own.fingerprint());
         if let Some(attempt) = attempts.iter().position(is_named) {
             links.push(attempts[attempt].link().clone());
             return Lineage::Includes { attempt, links: links.split_off(1) };
@@ -75,8 +110,8 @@ pub fn lineage<'a>(
 
 /// Whether a write at `ballot` is above all of a call's own. If it is decided and descends from none of
 /// them, none can take effect any more.
-pub fn outranks(ballot: Ballot, attempts: &[Arc<HashedWrite>]) -> bool {
-    attempts.iter().all(|own| own.header().ballot < ballot)
+pub fn outranks(ballot: Ballot, attempts: &[Own]) -> bool {
+    attempts.iter().all(|own| own.link().header.ballot < ballot)
 }
 
 /// Whether a chosen write absorbs a put, which then takes effect just before it.
@@ -84,12 +119,7 @@ pub fn outranks(ballot: Ballot, attempts: &[Arc<HashedWrite>]) -> bool {
 /// The write must have been made after the put began. Its own put was unanswered then, so the two overlap.
 /// `since_start` holds answers that were asked for after the put began, and shows that the write got its
 /// promises later. A write under a kept promise needed none, so it absorbs nothing.
-pub fn absorbs(
-    chosen: Rank,
-    flags: Flags,
-    attempts: &[Arc<HashedWrite>],
-    since_start: &Tally,
-) -> bool {
+pub fn absorbs(chosen: Rank, flags: Flags, attempts: &[Own], since_start: &Tally) -> bool {
     flags.is_blind
         && chosen.ballot.is_prepared()
         && outranks(chosen.ballot, attempts)

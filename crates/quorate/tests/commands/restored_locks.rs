@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use quorate_client::keys::Owner;
 use quorate_client::{Client, Declared, Pager};
-use quorate_engine::composite::Consent;
+use quorate_engine::composite::{Consent, Effect};
 
 use crate::harness::{Dev, eventually};
 use crate::rotation::restores::{copy, end_restore, mark, restore, with_each_disk};
@@ -48,7 +48,8 @@ fn restore_and_sweep(quota: &str) {
     names.iter().for_each(|name| drop(owner.put(name, "old").wait().unwrap()));
     // Each transaction locks its keys, and then waits for a consent that is refused once the disks are copied.
     let (ask, questions) = mpsc::channel();
-    let consent: Consent = Arc::new(move |id| {
+    let consent: Consent = Arc::new(move |effect| {
+        let Effect::Attempt(id) = effect else { unreachable!("they are transactions") };
         let (answerer, answer) = oneshot::channel();
         _ = ask.send((id, answerer));
         Box::pin(async { answer.await == Ok(true) })

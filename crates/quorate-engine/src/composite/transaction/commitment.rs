@@ -2,18 +2,10 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures_util::future::BoxFuture;
-
 use crate::client::Cause;
+use crate::composite::{Consent, Effect};
 use crate::error::Error;
 use crate::transactions::id::TransactionId;
-
-/// Asks whether this attempt may commit what a transaction's function wrote in its last run.
-///
-/// No earlier attempt can commit by then. This one does only if no key that it writes is written or settled
-/// by another call after the question, and its id can be resolved whatever the answer is. After a refusal
-/// the transaction is not applied.
-pub type Consent = Arc<dyn Fn(TransactionId) -> BoxFuture<'static, bool> + Send + Sync>;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {
@@ -42,7 +34,7 @@ impl Commitment {
 
     /// Asks at once for any consent that the attempt `id` needs. A refusal gives the transaction up.
     pub(super) fn ask(&self, id: TransactionId) -> Option<impl Future<Output = ()> + use<>> {
-        let (answer, own) = (self.consent.as_ref()?(id), self.clone());
+        let (answer, own) = (self.consent.as_ref()?(Effect::Attempt(id)), self.clone());
         Some(async move {
             if !answer.await {
                 own.give_up();

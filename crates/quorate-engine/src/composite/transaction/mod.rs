@@ -36,7 +36,7 @@ use std::task::Poll;
 use futures_util::future::join_all;
 
 use self::admission::Admission;
-pub use self::commitment::{Commitment, Consent};
+pub use self::commitment::Commitment;
 pub use self::declared::DeclaredFn;
 use self::groups::Groups;
 pub use self::interactive::{Kept, Transaction};

@@ -7,8 +7,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use super::Declared;
 use super::scheduler::{self, Claim, Ending, Shown};
+use super::{Commitment, Declared};
+use crate::composite::Consent;
 use crate::composite::executor::{Handle, Terms};
 use crate::error::Error;
 use crate::transactions::version::{Change, Version};
@@ -19,7 +20,7 @@ use quorate_protocol::record::{self, MAX_VALUE};
 /// version unless another member has written it. Gives the decision's certificate if the function wrote.
 pub(in crate::composite) async fn renew(
     handle: &Handle,
-    name: Vec<u8>,
+    (name, consent): (Vec<u8>, Option<Consent>),
     mut function: impl FnMut(&Version, Option<record::Version>) -> Option<Change> + 'static,
 ) -> Result<Option<Certificate>, Error> {
     let claims = vec![Claim::new(handle, &Declared { name, may_write: true, required: None })];
@@ -27,8 +28,8 @@ pub(in crate::composite) async fn renew(
         Poll::Ready(Ok(Some(vec![function(&shown[0].version, shown[0].public)])))
     };
     let handle = handle.on(Terms { max_written: MAX_VALUE, ..handle.terms });
-    match scheduler::submit(&handle, claims, Rc::new(RefCell::new(run)), Default::default()).await?
-    {
+    let standing = (Default::default(), Commitment::new(consent));
+    match scheduler::submit(&handle, claims, Rc::new(RefCell::new(run)), standing).await? {
         Ending::Committed(certificates) => Ok(certificates.and_then(|mut all| all.pop())),
         Ending::Changed | Ending::Withdrawn(_) => unreachable!("it has no version, and answers"),
     }

@@ -7,7 +7,8 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use quorate_client::keys::Role;
-use quorate_client::{Cause, Error, TransactionId};
+use quorate_client::{Cause, Error};
+use quorate_engine::composite::Effect;
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::write_frame;
 use tokio::net::TcpListener;
@@ -43,8 +44,8 @@ struct Scene {
 
 struct Home(Pipe, VecDeque<Request>);
 
-fn attempt(number: u8) -> TransactionId {
-    format!("{number:046}").parse().unwrap()
+fn attempt(number: u8) -> Effect {
+    Effect::Attempt(format!("{number:046}").parse().unwrap())
 }
 
 impl Scene {
@@ -138,7 +139,7 @@ impl Home {
         reply: Reply,
     ) -> bool {
         let proposal = Proposal { admitted: vec![admitted], replies: vec![Ok(reply)] };
-        let question = Question { number, attempt: attempt(id), proposal };
+        let question = Question { number, effect: attempt(id), proposal };
         write_frame(&mut self.0.output, &Response::Question(question));
         matches!(self.request().await, Request::Consent(true))
     }

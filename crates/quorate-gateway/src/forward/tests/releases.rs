@@ -95,6 +95,7 @@ fn line(name: &str, message: &impl BorshSerialize) -> String {
 
 fn samples() -> String {
     let attempt = format!("{:046}", 7).parse().unwrap();
+    let effect = quorate_engine::composite::Effect::Attempt(attempt);
     let (failure, kind) = (Failure::not_applied("why"), Kind::Hash);
     let failed = |failure| Response::Finished(1, Finish::Failed(failure));
     let value = Value { kind, deadline: Some(2), bytes: "v".into() };
@@ -106,7 +107,7 @@ fn samples() -> String {
         ("settle", write(1, update(Action::Settle, Some(Reach::GivenUp)))),
         ("overdue", write(1, update(Action::Settle, Some(Reach::Overdue)))),
         ("transaction", write(1, transaction())),
-        ("resolve", Request::Run(1, 2, Job::Resolve(attempt))),
+        ("resolve", Request::Run(1, 2, Job::Resolve(effect.clone()))),
         ("check", Request::Run(1, 2, Job::Check(vec!["k".into()]))),
         ("consent", Request::Consent(true)),
         ("ping", Request::Ping),
@@ -115,7 +116,7 @@ fn samples() -> String {
         ("hello", Response::Hello(1)),
         ("found", Response::Ended(1, Ending::Found(Some(value), Some(provenance)))),
         ("get-declined", Response::Ended(1, Ending::Declined)),
-        ("question", Response::Question(Question { number: 1, attempt, proposal })),
+        ("question", Response::Question(Question { number: 1, effect, proposal })),
         ("committed", Response::Finished(1, Finish::Committed)),
         ("read", Response::Finished(1, Finish::Read(vec![Ok(Reply::Null)]))),
         ("undecided", failed(Failure { attempt: Some(attempt), ..Failure::unknown("why") })),

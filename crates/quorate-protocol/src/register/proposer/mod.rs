@@ -16,9 +16,9 @@ use super::{Choice, Context, Read, Saved, To};
 use crate::formats::ballot::{Ballot, Form, Rank};
 use crate::formats::bounds::Bounds;
 use crate::formats::messages::{Ask, Round, Shown, Tell, Verdict};
-use crate::formats::write::{Flags, HashedWrite, Header, Trail, Write};
+use crate::formats::write::{Flags, HashedWrite, Header, Link, Trail, Write};
 use crate::record::{Fingerprint, Key};
-use crate::rules::lineage::trail_after;
+use crate::rules::lineage::{Own, trail_after};
 
 /// How often a waiting put asks for bounds under which it could be absorbed.
 const MOST_REMINDERS: usize = 3;
@@ -110,6 +110,14 @@ impl Proposer {
             None => out.push(WriteStep::Prepare { above: Ballot::ZERO, passes_ceiling: false }),
         }
         call
+    }
+
+    /// Has a call that has yet to prepare take another client's write for its own, and so learn whether that has
+    /// taken effect, or make sure that it never will.
+    pub fn adopt(&mut self, write: Link) {
+        assert!(matches!(self.phase, Phase::Starting) && self.goal == Goal::Update);
+        let fingerprint = write.rank(self.known.key()).fingerprint;
+        self.recovery.add(Own::Adopted((fingerprint, write).into()));
     }
 
     /// The present ballot.
@@ -323,7 +331,7 @@ impl Proposer {
             HashedWrite::new(*self.known.key(), Write { header, ciphertext }).with_flags(flags, cx);
         let write = Arc::new(write);
         if purpose == Purpose::Effect {
-            self.recovery.add(write.clone());
+            self.recovery.add(Own::Made(write.clone()));
         }
         self.propose(write, None, out);
     }
@@ -343,6 +351,12 @@ impl Proposer {
         let outcome =
             if self.recovery.is_in_doubt() { Outcome::Unknown } else { Outcome::NotApplied };
         self.end(outcome, None, out);
+    }
+
+    /// Ends a call whose last write has been shown to no member, and never will be.
+    pub fn retract(&mut self, out: &mut Steps) {
+        self.may_release |= self.is_accepting() && self.ballot().is_prepared();
+        self.leave(out);
     }
 
     fn take_offer(&mut self) -> Base {
@@ -395,6 +409,10 @@ impl Proposer {
     fn take_parent(&mut self, cx: &mut impl Context, out: &mut Steps) -> bool {
         if !self.promises.tally().has_quorum(|_| true) {
             return false;
+        } else if self.recovery.telling_ballot() >= Some(self.ballot()) {
+            // It has adopted a write of an era that it does not know, and can't shut that out.
+            self.end(Outcome::Unknown, None, out);
+            return true;
         }
         let parent = self.parent(cx);
         let has_trail = |it: Rank| it.is_absent() || self.known.link(&it.fingerprint).is_some();

@@ -13,7 +13,7 @@ use crate::formats::certificate::Certificate;
 use crate::formats::messages::{Ask, Round};
 use crate::formats::write::{Flags, HashedWrite, Link};
 use crate::record::Fingerprint;
-use crate::rules::lineage::{Lineage, absorbs, lineage, outranks};
+use crate::rules::lineage::{Lineage, Own, absorbs, lineage, outranks};
 use crate::rules::tally::{Answer, Tally};
 
 /// The search for one write's ancestors.
@@ -56,7 +56,7 @@ pub(super) enum Descent {
 #[derive(Debug)]
 pub(super) struct Recovery {
     /// The writes that may still give the call its effect, oldest first.
-    attempts: SmallVec<[Arc<HashedWrite>; 1]>,
+    attempts: SmallVec<[Own; 1]>,
     /// How many earlier ones never will.
     dead: usize,
     trace: Option<Box<Trace>>,
@@ -78,19 +78,15 @@ impl Recovery {
         !self.attempts.is_empty()
     }
 
-    pub(super) fn add(&mut self, attempt: Arc<HashedWrite>) {
+    pub(super) fn add(&mut self, attempt: Own) {
         self.attempts.push(attempt);
     }
 
-    /// The last of the writes that may still take effect.
-    pub(super) fn latest(&self) -> Option<&Arc<HashedWrite>> {
-        self.attempts.last()
-    }
-
-    /// The call's own write with this fingerprint.
+    /// The write with this fingerprint that the call has made.
     pub(super) fn own(&self, fingerprint: Fingerprint) -> Option<(Found, &Arc<HashedWrite>)> {
-        let at = self.attempts.iter().position(|own| own.rank().fingerprint == fingerprint)?;
-        Some((Found { attempt: self.dead + at, links: Vec::new() }, &self.attempts[at]))
+        let at = self.attempts.iter().position(|own| own.fingerprint() == fingerprint)?;
+        let Own::Made(write) = &self.attempts[at] else { return None };
+        Some((Found { attempt: self.dead + at, links: Vec::new() }, write))
     }
 
     pub(super) fn hear_of_prepare(&mut self, answer: Answer) {
@@ -164,7 +160,7 @@ impl Recovery {
             })
         });
         if let Some(from) = lacking.filter(|from| trace.asked.insert(*from)) {
-            let until = self.attempts[0].header().ballot;
+            let until = self.attempts[0].link().header.ballot;
             out.push(WriteStep::Send(To::All, Ask::Headers { from, until }));
         }
         Descent::Pending
@@ -184,7 +180,7 @@ impl Recovery {
 
     /// The lowest ballot of a chosen write that would tell whether the call's own have taken effect.
     pub(super) fn telling_ballot(&self) -> Option<Ballot> {
-        self.latest().map(|own| own.header().ballot)
+        self.attempts.last().map(|own| own.link().header.ballot)
     }
 
     /// The lowest ballot of a write that could absorb the call.

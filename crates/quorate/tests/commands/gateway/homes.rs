@@ -119,6 +119,69 @@ fn three_gateways(dev: &Dev) -> [Gateway; 3] {
     ["a.log", "b.log", "c.log"].map(|log| Gateway::with(dev, log, ""))
 }
 
+/// Each reply to an increment must be a number of its own, and the total must count each that succeeded once.
+#[test]
+fn no_increment_is_lost_or_doubled_while_its_homes_are_frozen_and_killed() {
+    let dev = Dev::start("--gateways 0");
+    let gateways =
+        ["a", "b", "c", "d", "e"].map(|log| Gateway::with(&dev, &format!("{log}.log"), ""));
+    let (is_over, counts) = (AtomicBool::new(false), [const { AtomicU64::new(0) }; 5]);
+    let increment = |gateway: usize| {
+        let (Peer(mut stream), mut replies) =
+            (Peer::connect(gateways[gateway].address), Vec::new());
+        while !is_over.load(Relaxed) && replies.last().is_none_or(|it: &String| !it.is_empty()) {
+            let mut reply = String::new();
+            _ = stream.get_mut().write_all(b"INCR n\n").and_then(|()| stream.read_line(&mut reply));
+            counts[gateway].fetch_add(reply.starts_with(':').into(), Relaxed);
+            replies.push(reply);
+        }
+        replies
+    };
+    let (replies, killed) = thread::scope(|scope| {
+        let callers =
+            [0, 1, 2, 3, 4].repeat(3).into_iter().map(|it| scope.spawn(move || increment(it)));
+        let (callers, _ends) = (Vec::from_iter(callers), Ends(&is_over));
+        let others_go_on = |stopped: usize| {
+            for count in (1..5).map(|other| &counts[(stopped + other) % 5]) {
+                let enough = count.load(Relaxed) + 20;
+                eventually("increments go on", || count.load(Relaxed) >= enough);
+            }
+        };
+        for distance in [0, 0, 1, 0] {
+            let frozen = (home(&gateways) + distance) % 5;
+            gateways[frozen].freeze();
+            others_go_on(frozen);
+            signal(gateways[frozen].process.0.id(), Signal::CONT);
+        }
+        let killed = home(&gateways);
+        signal(gateways[killed].process.0.id(), Signal::KILL);
+        others_go_on(killed);
+        is_over.store(true, Relaxed);
+        (Vec::from_iter(callers.into_iter().flat_map(|it| it.join().unwrap())), killed)
+    });
+    let numbers = Vec::from_iter(
+        replies.iter().filter_map(|it| it.strip_prefix(':')?.trim().parse::<usize>().ok()),
+    );
+    let refused = replies.iter().filter(|it| it.starts_with("-NOTAPPLIED")).count();
+    let (mut survivor, mut total) = (Peer::connect(gateways[(killed + 1) % 5].address), None);
+    eventually("it is settled", || {
+        total = survivor.ask("SETTLE n").parse::<usize>().ok();
+        total.is_some()
+    });
+    assert_eq!(BTreeSet::from_iter(&numbers).len(), numbers.len());
+    assert!((numbers.len()..=replies.len() - refused).contains(&total.unwrap()), "{total:?}");
+    assert!(numbers.iter().max() <= total.as_ref());
+}
+
+/// Stops the callers of a test that has failed.
+struct Ends<'a>(&'a AtomicBool);
+
+impl Drop for Ends<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 #[test]
 fn no_payment_is_lost_or_doubled_when_its_home_is_killed() {
     let dev = Dev::start("--gateways 0");

@@ -3,6 +3,8 @@
 //! An unopposed call shares a column and a batch with others, and needs nothing of its own. Any other
 //! goes on *alone*, with a round and timers.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 
 use super::RowId;
@@ -17,6 +19,7 @@ use crate::client::{Cause, Cipher};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::messages::{self, Ask, Prepare, Shown, Tell, Verdict};
+use quorate_protocol::formats::write::{HashedWrite, Link};
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::{
@@ -81,6 +84,8 @@ pub(super) struct Call {
     first: messages::Round,
     prepare: Option<Prepare>,
     sent: Sent,
+    /// The write at the present ballot, while it waits for consent.
+    withheld: Option<Arc<HashedWrite>>,
     sent_bytes: usize,
     failure: Option<Cause>,
     /// The group's serial when it last dropped the answers that no longer count.
@@ -115,6 +120,7 @@ impl Call {
             first: cx.round,
             prepare: None,
             sent: Sent::Nowhere,
+            withheld: None,
             sent_bytes: 0,
             failure: None,
             serial: cx.group(group).serial,
@@ -127,6 +133,13 @@ impl Call {
         let group = self.group;
         self.sent_bytes = bytes;
         self.alone(cx).patience.failed(cx, group, true);
+    }
+
+    /// It goes on as if it had made this write, and had been preempted.
+    pub(super) fn adopt(&mut self, cx: &mut Context<impl Cipher>, write: Link) {
+        self.above = write.header.ballot;
+        self.proposer.adopt(write);
+        self.alone(cx);
     }
 
     /// Its first prepare is in a column.
@@ -372,10 +385,27 @@ impl Call {
     }
 
     /// Answers the offer with a new write.
-    pub(super) fn write(&mut self, cx: &mut Context<impl Cipher>, draft: Draft, purpose: Purpose) {
+    pub(super) fn write(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        (draft, purpose): (Draft, Purpose),
+        needs_consent: bool,
+    ) {
         self.offer = None;
         self.proposer.write(&cx.evidence(self.group), draft, purpose, &mut self.steps);
+        if let (Some(WriteStep::Propose(write)), true) = (self.steps.last(), needs_consent) {
+            self.withheld = Some(write.clone());
+        }
         self.take_steps(cx);
+    }
+
+    pub(super) fn withheld(&self) -> Option<&Link> {
+        self.withheld.as_deref().map(HashedWrite::link)
+    }
+
+    /// Sends the write that it has withheld.
+    pub(super) fn release(&mut self) {
+        self.steps.extend(self.withheld.take().map(WriteStep::Propose));
     }
 
     /// Answers the offer with an identity write.
@@ -386,7 +416,10 @@ impl Call {
 
     /// Ends it, and gives up any turn that it has.
     pub(super) fn end(&mut self, cx: &mut Context<impl Cipher>) {
-        self.proposer.leave(&mut self.steps);
+        match self.withheld.take() {
+            Some(_) => self.proposer.retract(&mut self.steps),
+            None => self.proposer.leave(&mut self.steps),
+        }
         if let Some(tail) = Some(self.proposer.tail()).filter(|tail| *tail > self.proposer.ballot())
         {
             cx.fall_in_behind(tail);
@@ -483,6 +516,7 @@ impl Call {
                     self.offer = None;
                     self.alone(cx);
                 }
+                WriteStep::Propose(_) if self.withheld.is_some() => {}
                 WriteStep::Propose(write) => {
                     self.give_up_write(cx);
                     self.alone.iter_mut().for_each(|alone| alone.patience.asked());
@@ -499,7 +533,7 @@ impl Call {
         let (group, had_signed, last) =
             (self.group, self.sent != Sent::Nowhere, self.proposer.ballot());
         self.give_up_write(cx);
-        self.prepare = None;
+        (self.prepare, self.withheld) = (None, None);
         let next = (if above > last { cx.counter_of(above) } else { 0 }, passes_ceiling);
         let alone = self.alone(cx);
         match if last == Ballot::ZERO { 0 } else { alone.patience.failed(cx, group, had_signed) } {

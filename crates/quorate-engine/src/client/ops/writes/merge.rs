@@ -36,6 +36,16 @@ impl Entry {
         Self { job, write, growth, must_write: false, arrival, found: Found::Unread, wrote }
     }
 
+    pub(super) fn adopts(&self) -> bool {
+        self.write.as_ref().is_some_and(|write| write.adopted.is_some())
+    }
+
+    /// Whether the write that its function has last had a part in needs its consent.
+    pub(super) fn must_consent(&self) -> bool {
+        self.wrote == Some(Purpose::Effect)
+            && self.write.as_ref().is_some_and(|it| it.needs_consent)
+    }
+
     /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
     pub(super) fn success(self, certificate: Option<Saved>, is_absorbed: bool) -> Success {
         let certificate = certificate.filter(|_| is_absorbed || self.wrote.is_some());
@@ -79,10 +89,11 @@ impl Entries {
     }
 
     /// Merges the first that are queued. Gets share no call with writes, since they report the rank of the write
-    /// that decides them.
+    /// that decides them. One that adopts a write shares none at all.
     pub(super) fn merge_first(&mut self) {
         let is_get = self.all[0].write.is_none();
-        self.merged = self.all.iter().take_while(|entry| entry.write.is_none() == is_get).count();
+        let shares = |entry: &&Entry| entry.write.is_none() == is_get && !entry.adopts();
+        self.merged = self.all.iter().take_while(shares).count().max(1);
     }
 
     /// Merges the first that are queued, while they pass. Returns whether there were any.

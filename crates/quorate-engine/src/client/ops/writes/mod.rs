@@ -22,6 +22,7 @@ mod rows;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::task::Poll;
 
 use smallvec::SmallVec;
 
@@ -317,10 +318,15 @@ impl Writes {
             has_waited,
             joined,
         });
-        let call = &mut self.running.insert(running).call;
+        let Running { call, staked, .. } = &mut **self.running.insert(running);
         (call.is_urgent, call.above) =
             (is_get, writes().map(|it| it.above).max().unwrap_or_default());
         call.turn = writes().filter_map(|it| it.turn).max();
+        let first = &mut self.entries.merged_mut()[0];
+        if let Some(write) = first.write.as_mut().and_then(|it| it.adopted.take()) {
+            call.adopt(cx, *write);
+            (*staked, first.wrote) = (Some(0), Some(Purpose::Effect));
+        }
         self.has_run = true;
         call
     }
@@ -330,6 +336,7 @@ impl Writes {
         let ballot = promise.write().header().ballot;
         let allows = |entry: &Entry| {
             entry.write.as_ref().is_some_and(|it| it.above <= ballot && it.turn.is_none())
+                && !entry.adopts()
         };
         kept::is_fresh(ballot, cx.last_ballot()) && self.entries.queued().iter().all(allows)
     }
@@ -399,6 +406,7 @@ impl Writes {
                 merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
             }
             match need {
+                Need::Nothing if self.takes_consent(cx, host) => {}
                 Need::Nothing => return Stop::Waiting,
                 Need::Answer if self.postpones_answer(cx) => return Stop::Waiting,
                 Need::Answer => match self.answer(cx, host) {
@@ -410,6 +418,29 @@ impl Writes {
                 Need::Failed(cause) => self.fail(cx, &cause),
             }
         }
+    }
+
+    /// Sends a withheld write once all have consented, or begins again without those that have not. Returns whether
+    /// it did either.
+    fn takes_consent(&mut self, cx: &mut Context<impl Cipher>, host: &mut dyn Host) -> bool {
+        let call = &mut self.running.as_mut().expect("a call is running").call;
+        let Some(write) = call.withheld() else { return false };
+        let (mut refused, mut is_awaited) = (Vec::new(), false);
+        for &Entry { job, .. } in self.entries.merged().iter().filter(|it| it.must_consent()) {
+            match cx.jobs.token(job).map_or(Poll::Ready(false), |it| host.consent(it, write)) {
+                Poll::Ready(is_given) => refused.extend((!is_given).then_some(job)),
+                Poll::Pending => is_awaited = true,
+            }
+        }
+        if !refused.is_empty() {
+            self.begin_again(cx);
+            refused.into_iter().for_each(|job| cx.jobs.fail(job, Cause::Locked));
+        } else if is_awaited {
+            return false;
+        } else {
+            call.release();
+        }
+        true
     }
 
     /// Whether its functions wait for the next signed batch, so that a busy key's later operations can share this
@@ -553,14 +584,15 @@ impl Writes {
         let running = self.running.as_mut().expect("a call has made an offer");
         let parent = running.call.offer.as_ref().expect("an offer stands");
         let draft = cx.seal(self.id, parent.ballot, &replacement);
-        running.call.write(cx, draft, replacement.purpose);
+        let needs_consent = self.entries.merged().iter().any(Entry::must_consent);
+        running.call.write(cx, (draft, replacement.purpose), needs_consent);
         if replacement.purpose == Purpose::Effect {
             let effects =
                 self.entries.merged().iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
             effects.for_each(|entry| cx.jobs.set_may_apply(entry.job, true));
             running.staked = Some(replacement.plaintext.len());
         }
-        if running.call.round().is_some() {
+        if needs_consent || running.call.round().is_some() {
             self.stir(cx);
         }
     }
