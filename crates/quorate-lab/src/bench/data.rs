@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Value;
 
-pub const MAX_KEYS: u32 = 1 << 30;
+/// A run has room for so many keys of each kind. Further ones are those of the next runs.
+pub const RUN_KEYS: u32 = 1 << 30;
 pub const MAX_PROCESSES: u32 = 1 << 10;
 /// A process numbers its writes below this.
 pub const MAX_WRITES: u64 = 1 << 30;
@@ -44,26 +45,31 @@ pub enum Recipe {
 }
 
 impl Data {
+    fn of_kind(self, kind: u32, index: u32) -> u64 {
+        let run = self.run.wrapping_add(index / RUN_KEYS);
+        u64::from(run) << 32 | u64::from(kind * RUN_KEYS + index % RUN_KEYS)
+    }
+
     pub fn key(self, index: u32) -> u64 {
-        u64::from(self.run) << 32 | u64::from(index)
+        self.of_kind(0, index)
     }
 
     pub fn absent_key(self, index: u32) -> u64 {
-        self.key(MAX_KEYS + index)
+        self.of_kind(1, index)
     }
 
     pub fn counter_key(self) -> u64 {
-        self.key(2 * MAX_KEYS + self.counter)
+        self.of_kind(2, self.counter)
     }
 
     /// A balance in decimal, which only transfers touch. All of them add up to zero.
     pub fn account_key(self, index: u32) -> u64 {
-        self.key(3 * MAX_KEYS + index)
+        self.of_kind(3, index)
     }
 
     /// Whether this is one of [`Data::key`]'s.
     pub fn is_plain(self, key: u64) -> bool {
-        (key as u32) < MAX_KEYS
+        (key as u32) < RUN_KEYS
     }
 
     /// The id of a process's `serial`th write.

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use quorate_protocol::map::{GroupId, Layout};
 
 use super::args::{Pace, Plan, Preload};
 use super::clock::{self, MILLISECOND, SECOND, Ticker};
@@ -26,6 +27,8 @@ const CLOSED_TICK: u64 = 20 * MILLISECOND;
 const OPEN_TICK: u64 = MILLISECOND;
 const PRELOAD_IN_FLIGHT: usize = 2048;
 const PRELOAD_BYTES: usize = 16 << 20;
+/// With `--by-group`, a process lists its own of up to so many keys.
+const MOST_LISTED: u32 = 10_000_000;
 /// How many of the most popular keys are read once more at the end.
 const FINAL_READS: u32 = 1000;
 
@@ -41,8 +44,8 @@ pub struct Generator {
     process: u32,
     slots: usize,
     steps: Steps,
-    /// With `--by-group`, the indexes of its group's keys, in order.
-    own_keys: Option<Vec<u32>>,
+    /// Present with `--by-group`.
+    group: Option<OwnGroup>,
     flights: Flights,
     orders: Vec<Order>,
     writes: u64,
@@ -64,9 +67,9 @@ impl Generator {
         );
         flights.logging = plan.preload != Preload::Only;
         let steps = plan.workload.steps(rand::random())?;
-        let own_keys = plan.by_group.then(|| keys_of_group(&plan, process, &*flights.target));
-        let own_keys = own_keys.transpose()?;
-        Ok(Self { plan, process, slots, steps, own_keys, flights, orders: Vec::new(), writes: 0 })
+        let group = plan.by_group.then(|| OwnGroup::new(&plan, process, &*flights.target));
+        let group = group.transpose()?;
+        Ok(Self { plan, process, slots, steps, group, flights, orders: Vec::new(), writes: 0 })
     }
 
     /// Puts this process's share of the keys.
@@ -75,17 +78,20 @@ impl Generator {
             return Ok(());
         }
         let Plan { data, processes, shard: (machine, machines), .. } = self.plan;
-        let first = machine * processes + self.process;
-        let share = |end: u32| (first..end).step_by((machines * processes) as usize);
+        // With `--by-group`, the processes of each group share all the indexes.
+        let groups = self.group.as_ref().map_or(1, |it| it.layout.groups.len() as u32);
+        let first = (machine * processes + self.process) / groups;
+        let share = |end: u32| (first..end).step_by((machines * processes / groups) as usize);
         let workload = &self.plan.workload;
         if workload.mix.payment > 0 {
             let accounts = share(workload.keys + workload.customers);
             let opened = payment::open(&*self.flights.target, data, workload, accounts).await;
             opened.context("the store stopped answering while the accounts were opened")?;
         }
-        let indexes = share(workload.keys);
+        let mut keys = share(workload.keys).map(|index| data.key(index));
+        let next = |own: &Self| keys.find(|key| own.has(*key));
         let request = |generator: &mut Self| Request::Put(generator.new_value());
-        let failed = self.sweep(indexes.map(|index| data.key(index)), request).await?;
+        let failed = self.sweep(next, request).await?;
         if failed {
             let causes = self.flights.log.causes.keys().cloned().collect::<Vec<_>>().join("; ");
             bail!("the preload made no progress for {} s: {causes}", PATIENCE / SECOND);
@@ -190,7 +196,8 @@ impl Generator {
         if self.process == 0 {
             let Plan { data, ref workload, .. } = self.plan;
             let keys = (0..workload.keys.min(FINAL_READS)).map(|index| data.key(index));
-            self.sweep(keys.chain([data.counter_key()]), |_| Request::Get).await?;
+            let mut keys = keys.chain([data.counter_key()]);
+            self.sweep(|_| keys.next(), |_| Request::Get).await?;
         }
         let Flights { target, ledger, payments, mut log, .. } = self.flights;
         log.audits.push(ledger.audit(&*target, self.plan.data).await);
@@ -201,12 +208,17 @@ impl Generator {
     /// Does something to each key, and tries again where it fails. Returns true if it gave up.
     async fn sweep(
         &mut self,
-        mut keys: impl Iterator<Item = u64>,
+        mut next_key: impl FnMut(&Self) -> Option<u64>,
         request: impl Fn(&mut Self) -> Request,
     ) -> anyhow::Result<bool> {
         let window = match self.plan.address {
             Address::Gateway { pipelines: None, .. } => self.slots,
             _ => PRELOAD_IN_FLIGHT
+                .max(if self.plan.preload == Preload::Only {
+                    self.plan.concurrency as usize
+                } else {
+                    0
+                })
                 .min(PRELOAD_BYTES / self.plan.data.value_bytes)
                 .div_ceil(self.plan.processes as usize),
         };
@@ -214,7 +226,7 @@ impl Generator {
         let gave_up = loop {
             let now = clock::now();
             while self.flights.len() + self.orders.len() < window
-                && let Some(key) = failed.pop().or_else(|| keys.next())
+                && let Some(key) = failed.pop().or_else(|| next_key(self))
             {
                 let request = request(self);
                 self.orders.push(Order::new(Kind::Untimed, now, key, request));
@@ -284,9 +296,19 @@ impl Generator {
     }
 
     fn index(&mut self) -> u32 {
-        let index = self.steps.index();
-        let keys = self.plan.workload.keys as usize;
-        self.own_keys.as_ref().map_or(index, |own| own[index as usize * own.len() / keys])
+        loop {
+            let (index, keys) = (self.steps.index(), self.plan.workload.keys as usize);
+            match self.group.as_ref().and_then(|it| it.indexes.as_ref()) {
+                Some(own) => return own[index as usize * own.len() / keys],
+                None if self.has(self.plan.data.key(index)) => return index,
+                None => {}
+            }
+        }
+    }
+
+    /// Whether it may use this key.
+    fn has(&self, key: u64) -> bool {
+        self.group.as_ref().is_none_or(|it| it.has(&*self.flights.target, key))
     }
 
     fn new_value(&mut self) -> Value {
@@ -295,23 +317,39 @@ impl Generator {
     }
 }
 
-/// Deals the groups to the processes in turn, and returns the indexes of this one's keys.
-fn keys_of_group(plan: &Plan, process: u32, target: &dyn Target) -> anyhow::Result<Vec<u32>> {
-    let map = target.map().context("the store has no groups")?;
-    let groups: Vec<_> = map.layout.groups.keys().copied().collect();
-    let (machine, machines) = plan.shard;
-    ensure!(
-        ((machines * plan.processes) as usize).is_multiple_of(groups.len()),
-        "--by-group needs --processes, over all shards, to be a multiple of the {} groups",
-        groups.len()
-    );
-    let group = groups[(machine * plan.processes + process) as usize % groups.len()];
-    let is_own = |&index: &u32| {
-        target.id(plan.data.key(index)).is_some_and(|id| map.layout.group_of(&id) == group)
-    };
-    let own: Vec<u32> = (0..plan.workload.keys).filter(is_own).collect();
-    ensure!(!own.is_empty(), "a group has none of the keys: use more");
-    Ok(own)
+/// The group that a process keeps to.
+struct OwnGroup {
+    layout: Layout,
+    id: GroupId,
+    /// Those of its keys, in order. With too many to list, the process draws until it meets one.
+    indexes: Option<Vec<u32>>,
+}
+
+impl OwnGroup {
+    /// Deals the groups to the processes in turn.
+    fn new(plan: &Plan, process: u32, target: &dyn Target) -> anyhow::Result<Self> {
+        let layout = target.map().context("the store has no groups")?.layout.clone();
+        let groups: Vec<_> = layout.groups.keys().copied().collect();
+        let (machine, machines) = plan.shard;
+        ensure!(
+            ((machines * plan.processes) as usize).is_multiple_of(groups.len()),
+            "--by-group needs --processes, over all shards, to be a multiple of the {} groups",
+            groups.len()
+        );
+        let id = groups[(machine * plan.processes + process) as usize % groups.len()];
+        let mut group = Self { layout, id, indexes: None };
+        if plan.workload.keys <= MOST_LISTED && plan.preload != Preload::Only {
+            let is_own = |index: &u32| group.has(target, plan.data.key(*index));
+            let own: Vec<u32> = (0..plan.workload.keys).filter(is_own).collect();
+            ensure!(!own.is_empty(), "a group has none of the keys: use more");
+            group.indexes = Some(own);
+        }
+        Ok(group)
+    }
+
+    fn has(&self, target: &dyn Target, key: u64) -> bool {
+        target.id(key).is_some_and(|id| self.layout.group_of(&id) == self.id)
+    }
 }
 
 /// When an open loop's operations are due, whatever the store does.

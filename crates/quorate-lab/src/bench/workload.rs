@@ -10,8 +10,9 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use serde::{Deserialize, Serialize};
 
-use super::data::{MAX_KEYS, Recipe};
+use super::data::Recipe;
 
+const MAX_KEYS: u32 = 4_000_000_000;
 const MAX_WIDTH: u32 = 10_000;
 const MAX_LINES: u32 = 1_000;
 
