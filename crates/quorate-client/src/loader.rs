@@ -37,6 +37,7 @@ pub struct Loader {
     window: Window,
     running: VecDeque<Write>,
     names: HashSet<Vec<u8>>,
+    begun: u64,
     bytes: usize,
     refused: Vec<Vec<u8>>,
 }
@@ -77,6 +78,7 @@ impl Loader {
             window: Window::of_puts(Now::read().steady),
             running: VecDeque::new(),
             names: HashSet::new(),
+            begun: 0,
             bytes: 0,
             refused: Vec::new(),
         }
@@ -176,6 +178,12 @@ impl Loader {
         std::mem::take(&mut self.refused)
     }
 
+    /// How many writes it has begun, and how many of the first of those have ended.
+    #[doc(hidden)]
+    pub fn counts(&self) -> (u64, u64) {
+        (self.begun, self.begun - self.running.len() as u64)
+    }
+
     fn start(
         &mut self,
         name: Vec<u8>,
@@ -191,7 +199,7 @@ impl Loader {
         }
         let (bytes, began) = (name.len() + value_bytes, Now::read().steady);
         let call = call(self.lanes.next((1, self.running.len()), || self.client.id(&name)), &name);
-        self.bytes += bytes;
+        (self.begun, self.bytes) = (self.begun + 1, self.bytes + bytes);
         self.names.insert(name.clone());
         self.running.push_back(Write { name, bytes, began, call });
         Ok(())

@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/cluster.rs"]
 mod cluster;
+#[path = "bulk/exports.rs"]
+mod exports;
 #[path = "bulk/from_redis.rs"]
 mod from_redis;
 #[path = "bulk/incremental.rs"]
@@ -184,7 +186,7 @@ fn list_prints_names_as_text() {
 }
 
 #[test]
-fn an_interrupted_export_starts_anew_and_imports_elsewhere() {
+fn an_interrupted_export_goes_on_and_imports_elsewhere() {
     let (old, new) = (TestCluster::start(2), TestCluster::start(1));
     let (expected, here) = (fill(&old), new.dir.path());
     plant_a_late_obstacle(&old);
@@ -204,7 +206,8 @@ fn an_interrupted_export_starts_anew_and_imports_elsewhere() {
     let exported = fs::read_to_string(here.join("all.jsonl")).unwrap();
     assert_eq!(exported.lines().count(), expected.len());
     assert_eq!(here.join("all.jsonl").metadata().unwrap().permissions().mode() & 0o777, 0o600);
-    assert!(quorate(&old, here, "export - --skip-unreadable").stdout == exported.as_bytes());
+    let streamed = quorate(&old, here, "export - --skip-unreadable").stdout;
+    assert!(exports::unmarked(&streamed) == exports::unmarked(exported.as_bytes()));
     fails(quorate(&old, here, "export all.jsonl"), "never overwrites");
 
     succeeds(quorate(&new, here, "import all.jsonl"));

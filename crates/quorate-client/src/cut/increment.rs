@@ -23,8 +23,8 @@ use super::record::Record;
 use super::rounds::Rounds;
 use super::views::Copy;
 use super::{Rows, Settings, Unavailable};
-use crate::Client;
 use crate::error::Error;
+use crate::{Client, Content};
 
 /// The most writes that a mark remembers.
 const MOST_GIVEN: usize = 1 << 20;
@@ -105,7 +105,7 @@ pub struct Increment {
 
 impl Increment {
     /// Reads the changes into encrypted files. It fails with [`Unavailable::Gap`] if the servers no longer have
-    /// them all, and with an error if this machine's clock is far from theirs.
+    /// them all, and with an error if it needs the time and this machine's clock is far from theirs.
     pub fn take(
         client: &Client,
         settings: &Settings,
@@ -115,7 +115,7 @@ impl Increment {
         let rounds = Rounds::new(client, settings, Some(Base::new(client, since)));
         match rounds.and_then(|mut rounds| rounds.run(progress).map(|()| rounds)) {
             Ok(rounds) => {
-                let time = rounds.began_at.max(rounds.times.clone()?.later);
+                let time = rounds.began_at.max(rounds.times.as_ref().map_or(0, |it| it.later));
                 let floor = rounds.raise(&since.floor);
                 let (mark, given) = (Mark::new(floor, Vec::new()), since.given.clone());
                 Ok(Ok(Self { rows: Rows::new(client, rounds)?, mark, given, time }))
@@ -127,6 +127,14 @@ impl Increment {
     /// Its instant, by the later of this machine's clock and the servers'.
     pub fn time(&self) -> Micros {
         self.time
+    }
+
+    /// Whether a record's deadline had passed at its instant, by every right clock.
+    pub fn has_expired(&self, record: &Record) -> Result<bool, Error> {
+        let Record::Key(_, Content { deadline: Some(deadline), .. }) = record else {
+            return Ok(false);
+        };
+        Ok(self.rows.times.clone()?.has_passed_for_all(*deadline))
     }
 
     /// Where the next increment goes on.

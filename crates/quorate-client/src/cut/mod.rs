@@ -1,5 +1,5 @@
-//! Copies a namespace as it was at one instant, for `quorate export`, or its [changes](Increment) for
-//! `quorate backup`.
+//! Copies a namespace as it was at one instant, for an export to a stream, or its [changes](Increment) for
+//! a backup or an export to a file.
 //!
 //! It works in *rounds*. A round reads each member's feed from where the last one stopped, and gets
 //! each id whose copy the lists do not confirm. If those gets change no copy, every key held its
@@ -27,6 +27,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use quorate_engine::client::Times;
 use quorate_engine::composite::{Copied, Entry};
 use quorate_engine::listing::Witnesses;
 use quorate_protocol::record::Id;
@@ -84,12 +85,15 @@ pub struct Settings {
     pub patience: Duration,
     /// Whether it has one short hold at most, and gives up if that is not enough.
     pub is_brief: bool,
+    /// Whether an increment needs the clocks even if no key expires, because it is to be found by its time.
+    pub needs_time: bool,
 }
 
 impl Settings {
     /// The defaults. Their patience has room for four of the longest holds.
     pub fn new(temp_dir: PathBuf) -> Self {
-        Self { temp_dir, max_ids: 900_000, patience: Duration::from_secs(35), is_brief: false }
+        let patience = Duration::from_secs(35);
+        Self { temp_dir, max_ids: 900_000, patience, is_brief: false, needs_time: true }
     }
 }
 
@@ -123,14 +127,13 @@ struct Rows {
     rows: Merge<Row>,
     gets: Gets,
     /// Keys with no deadline don't need the clocks.
-    clock_error: Option<Error>,
-    last: Id,
+    times: Result<Times, Error>,
 }
 
 impl Rows {
     fn new(client: &Client, Rounds { table, gets, times, .. }: Rounds) -> Result<Self, Error> {
         let (client, rows) = (client.clone(), table.into_rows().map_err(failed)?);
-        Ok(Self { client, rows, gets, clock_error: times.err(), last: Id([0; _]) })
+        Ok(Self { client, rows, gets, times })
     }
 
     fn next(&mut self) -> Result<Option<(Id, Copy)>, Error> {
@@ -139,7 +142,7 @@ impl Rows {
         while let Some(stretch) = next.as_ref().and_then(|(id, _)| stretches.take_below(*id)) {
             spool.free(stretch);
         }
-        Ok(next.map(|(id, row)| (id, row.copy)).inspect(|it| self.last = it.0))
+        Ok(next.map(|(id, row)| (id, row.copy)))
     }
 
     fn read(&self, copy: Copy) -> Result<Option<Copied>, Error> {
@@ -179,24 +182,20 @@ impl Cut {
         }
     }
 
-    /// The share of the records that it has given, from 0 to 1.
-    pub fn progress(&self) -> f64 {
-        share_before(self.rows.last)
-    }
-
     fn next_entry(&mut self) -> Result<Option<Whole>, Error> {
         while let Some((id, copy)) = self.rows.next()? {
             let Some(stored) = self.rows.read(copy)? else { continue };
-            let Rows { client, gets, clock_error, .. } = &self.rows;
+            let Rows { client, gets, times, .. } = &self.rows;
             let resolved = gets.decisions.resolve(id, stored).map_err(Error::NotApplied)?;
             let Some(entry) = Entry::of(|name| client.id(name), id, resolved)? else { continue };
-            match (entry.deadline, clock_error) {
-                (Some(_), Some(error)) => return Err(error.clone()),
-                (Some(deadline), None) if gets.decisions.has_passed(deadline) => {}
+            match (entry.deadline, times) {
+                (Some(_), Err(error)) => return Err(error.clone()),
+                (Some(deadline), Ok(_)) if gets.decisions.has_passed(deadline) => {}
                 _ => {
                     let Some(record) = Record::of(client, entry)? else { continue };
-                    if let Some(whole) = self.lists.sift(record).map_err(failed)? {
-                        return Ok(Some(whole));
+                    match record.into_whole() {
+                        Ok(whole) => return Ok(Some(whole)),
+                        Err(piece) => self.lists.keep(piece).map_err(failed)?,
                     }
                 }
             }

@@ -33,15 +33,15 @@ impl Overlay {
         Ok(Self { spool, places: places.into_table()? })
     }
 
-    /// Those of the ranges' records whose keys it lacks, and then its own that are not absent.
-    pub fn over<E: From<io::Error>>(
-        &self,
-        ranges: impl Iterator<Item = Result<(Id, Record), E>>,
-    ) -> impl Iterator<Item = Result<Record, E>> {
+    /// Gives what says whether it has a key. That is quick if the ids come as a scan gives them.
+    pub fn finder(&self) -> impl FnMut(&Id) -> io::Result<bool> {
         let mut find = self.places.finder();
-        let mut unchanged = move |(id, record)| Ok(find(&id)?.is_none().then_some(record));
-        let read = |place| Ok(borsh::from_slice(&self.spool.read(place)?)?);
-        let own = self.places.values().filter_map(Result::transpose).map(move |it| read(it?));
-        ranges.filter_map(move |it| it.and_then(&mut unchanged).transpose()).chain(own)
+        move |id| Ok(find(id)?.is_some())
+    }
+
+    /// Those that are not absent.
+    pub fn records(&self) -> impl Iterator<Item = io::Result<Record>> {
+        let read = |place| borsh::from_slice(&self.spool.read(place)?);
+        self.places.values().filter_map(Result::transpose).map(move |it| read(it?))
     }
 }

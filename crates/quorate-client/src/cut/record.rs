@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_commands::PageId;
 
 use crate::error::{Error, Reason};
+use crate::spooled::Whole;
 use crate::{Client, Content, Entry, lists};
 
 /// Backups store its [`borsh`] encoding.
@@ -29,6 +30,16 @@ impl Record {
                 Ok(Some(Self::Key(name, Content { kind, deadline, bytes: value })))
             }
             None => Err(Error::NotApplied(Reason::Malformed)),
+        }
+    }
+
+    /// Its key, if it has all of one.
+    pub fn into_whole(self) -> Result<Whole, Self> {
+        match self {
+            Self::Key(name, content) => {
+                Whole::of_content(name, content).map_err(|head| Self::Key(head.name, head.content))
+            }
+            piece => Err(piece),
         }
     }
 }

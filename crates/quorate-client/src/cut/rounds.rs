@@ -112,8 +112,7 @@ impl<'a> Rounds<'a> {
         let timeout = Duration::from_micros(client.timeout_micros());
         let patience = Patience { began: Instant::now(), timeout };
         let times = match read_clocks(client) {
-            // An increment is found by its time, whether or not its keys expire.
-            Err(error) if base.is_some() => return Err(Stop::Failed(error)),
+            Err(error) if base.is_some() && settings.needs_time => return Err(Stop::Failed(error)),
             times => times,
         };
         let timed_at = Instant::now();

@@ -1,9 +1,8 @@
 //! Remembers how far a command got, so that running it again resumes it.
 //!
-//! A checkpoint is only a claim, which an import checks against the work that it describes. That of an
-//! export holds nothing, and only marks unfinished files as the command's own.
+//! A checkpoint is only a claim, which a job checks against the work that it describes.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, Read};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -39,6 +38,16 @@ pub(super) enum Left<T> {
     State(T),
 }
 
+/// All the bytes that are left.
+struct Rest(Vec<u8>);
+
+impl BorshDeserialize for Rest {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).map(|_| Self(bytes))
+    }
+}
+
 impl Checkpoint {
     pub(super) fn new(path: PathBuf, kind: &'static str, client: &Client) -> Self {
         let subject = (client.map().cluster, client.namespace());
@@ -63,6 +72,15 @@ impl Checkpoint {
             "{path:?} is for another namespace; delete it to start anew"
         );
         Ok(Left::State(state))
+    }
+
+    /// The same, for a state that may be any release's.
+    pub(super) fn read_any(&self) -> Result<Left<Vec<u8>>> {
+        Ok(match self.read()? {
+            Left::State(Rest(bytes)) => Left::State(bytes),
+            Left::Nothing => Left::Nothing,
+            Left::Damaged => Left::Damaged,
+        })
     }
 
     pub(super) fn save(&mut self, state: &impl BorshSerialize) -> Result<()> {

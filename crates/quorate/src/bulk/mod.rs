@@ -10,7 +10,7 @@ mod import;
 mod lines;
 mod list;
 mod output;
-mod partial;
+mod patience;
 mod restore;
 mod shard;
 mod source;
@@ -65,6 +65,10 @@ impl Command {
 /// The credential in `--config`.
 fn own_access(global: &Global) -> anyhow::Result<Access> {
     Ok(ClientConfig::load(global.config()?)?.access()?)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, std::num::NonZeroUsize::get)
 }
 
 /// A container's first process gets no signal that it has no handler for.

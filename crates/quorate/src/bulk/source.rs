@@ -11,7 +11,7 @@ use quorate_client::{Client, Error, Scan};
 use serde_json::Value;
 
 use super::Progress;
-use crate::output::{count, note, say};
+use crate::output::{count, note};
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub(super) struct Reading {
@@ -132,14 +132,6 @@ impl Source {
         }
     }
 
-    /// The share of the work that is done, from 0 to 1.
-    pub(super) fn progress(&self) -> f64 {
-        match &self.reader {
-            Reader::Scan(scan) => scan.position().progress(),
-            Reader::Cut(cut) => cut.progress(),
-        }
-    }
-
     pub(super) fn keys(&self) -> u64 {
         self.keys
     }
@@ -147,23 +139,6 @@ impl Source {
     pub(super) fn skipped(&self) -> u64 {
         let by_scan = if let Reader::Scan(scan) = &self.reader { scan.skipped() } else { 0 };
         by_scan + self.skipped.unwrap_or(0)
-    }
-
-    /// Says that the job has finished. With `json`, it prints that with its own fields added.
-    pub(super) fn report(&self, json: Option<Value>, verb: &str, path: &Path) -> Result<()> {
-        let is_json = json.is_some();
-        let mut summary = json.unwrap_or_default();
-        summary["keys"] = self.keys.into();
-        if self.skipped() > 0 {
-            summary["skipped"] = self.skipped().into();
-        }
-        let keys = count(self.keys as usize, "key");
-        if is_json {
-            say(summary)?
-        } else {
-            note(format_args!("{verb} {keys} to {path:?}."))
-        }
-        Ok(())
     }
 }
 

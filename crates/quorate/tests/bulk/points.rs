@@ -91,7 +91,7 @@ pub fn elements(client: &Client, name: &str) -> Vec<Vec<u8>> {
     }
 }
 
-fn element(number: usize) -> Vec<u8> {
+pub fn element(number: usize) -> Vec<u8> {
     format!("{number:04000}").into()
 }
 

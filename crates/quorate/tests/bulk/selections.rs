@@ -1,6 +1,7 @@
 //! Restores of some of a backup's keys, and long ones that resume.
 
 use quorate_client::Id;
+use quorate_client::collections::List;
 use quorate_member::{Event, Machine, Output as Action};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
@@ -8,7 +9,7 @@ use quorate_replica::Replica;
 
 use super::cluster::{Meddled, Meddler};
 use super::pipes::shell;
-use super::points::Running;
+use super::points::{Running, element};
 use super::snapshots::put_all;
 use super::*;
 
@@ -47,6 +48,44 @@ fn shards_restore_each_key_once() {
     let others = [1, 3].map(|number| Running::start(&new, here, &shard(number)));
     others.into_iter().for_each(|mut it| assert!(it.0.wait().unwrap().success()));
     assert!(contents(&new) == expected);
+}
+
+#[test]
+fn a_shard_of_the_same_namespace_reads_only_the_parts_that_it_needs() {
+    let cluster = TestCluster::start(1);
+    let (client, here, _) = (cluster.client(), cluster.dir.path(), fill(&cluster));
+    for number in 0..12 {
+        let list = List::new(format!("list{number}"));
+        client.execute(list.push_back((number..number + 20).map(element))).wait().unwrap();
+    }
+    let expected = contents(&cluster);
+    succeeds(shell(&cluster, "quorate backup-key key"));
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub --shard 2/2"));
+    let seconds = files(&here.join("b"), "part-");
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub --shard 1/2"));
+    let first_half = |name: &Vec<u8>| client.id(name).0[0] < 128;
+    let restore = |shard| {
+        let some = expected.keys().filter(|name| first_half(name) == (shard == 1));
+        some.for_each(|name| _ = client.delete(name).wait().unwrap());
+        quorate(&cluster, here, &format!("restore b --identity key --shard {shard}/2"))
+    };
+    succeeds(restore(2));
+    assert!(contents(&cluster) == expected);
+
+    // Pages are needed wherever they lie.
+    let identity = fs::read_to_string(here.join("key")).unwrap();
+    let identity: age::pq::Identity = identity.trim().parse().unwrap();
+    let has_keys = |path: &&PathBuf| {
+        let plaintext = age::decrypt(&identity, &fs::read(path).unwrap()).unwrap();
+        plaintext.windows(5).any(|it| it == b"user/")
+    };
+    let spoiled = Vec::from_iter(seconds.iter().filter(has_keys));
+    spoiled.iter().for_each(|it| fs::write(it, vec![0; fs::read(it).unwrap().len()]).unwrap());
+    succeeds(restore(1));
+    assert!(contents(&cluster) == expected);
+    fails(restore(2), "damaged");
+    fs::remove_file(spoiled[0]).unwrap();
+    fails(restore(1), "is missing");
 }
 
 /// Counts the requests for lists and the writes that it has had, and answers nothing else differently.

@@ -1,25 +1,26 @@
 //! Opens a restore point of a backup, and decides whether to trust its signer.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use quorate_client::cut::{LongLists, Overlay, Settings};
+use quorate_client::cut::{LongLists, Overlay, Record, Settings};
 use quorate_client::keys::{Access, is_possible_key};
 use quorate_client::spooled::Whole;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::{PublicKey, encode};
-use quorate_protocol::map::slot;
+use quorate_protocol::map::{SlotSet, slot};
+use quorate_protocol::record::Namespace;
 use quorate_protocol::time::Micros;
 use serde_json::{Value, json};
 
 use super::earlier::Earlier;
 use super::folder::Folder;
-use super::format::{Hash, Name, Origin, hash};
+use super::format::{Hash, Holds, Name, Origin, Part, hash};
 use super::key::read_identity;
 use super::manifest::{MANIFEST, Manifest};
-use super::parts::{decrypt, records_of_each};
+use super::parts::{decrypt, open_each, records};
 use super::points::{Point, Points};
 use crate::bulk::source::{Reading, temp_dir};
 use crate::bulk::{Progress, own_access};
@@ -65,7 +66,12 @@ pub(crate) struct Archive {
     /// Where temporary files go.
     pub(crate) scratch: PathBuf,
     reading: Reading,
+    /// The keys of its other slots are not wanted.
+    slots: SlotSet,
 }
+
+/// Says by their names which keys are wanted.
+pub(crate) type Picks<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
 
 enum Contents {
     Point(Box<Point>, Overlay),
@@ -73,7 +79,13 @@ enum Contents {
 }
 
 impl Opening {
-    pub(crate) fn open(&self, global: &Global) -> Result<Archive> {
+    /// A job that is only for some slots of a namespace reads less of that namespace's backup.
+    pub(crate) fn open(
+        &self,
+        global: &Global,
+        only: Option<(Namespace, &SlotSet)>,
+    ) -> Result<Archive> {
+        let mut slots = SlotSet::from_fn(|_| true);
         let (identity, folder) = (read_identity(&self.identity)?, Folder::open(&self.directory)?);
         let scratch = temp_dir(&std::env::temp_dir())?;
         let (contents, signer, period, hash) = if folder.length(MANIFEST).is_some() {
@@ -83,9 +95,16 @@ impl Opening {
         } else {
             let at = self.at.unwrap_or(Micros::MAX);
             let point = self.with_points((&folder, &identity), global, |points| points.find(at))?;
+            if let Some((_, some)) = only.filter(|it| it.0 == point.origin.signer.namespace) {
+                point.parts.ranges.iter().try_for_each(|(part, _)| ensure_there(&folder, part))?;
+                slots = some.clone();
+            }
+            let is_other =
+                |it: &_| matches!(it, Ok((id, Record::Key(..))) if !slots.contains(slot(id)));
+            let open =
+                |part| Vec::from_iter(records(&folder, &identity, part).filter(|it| !is_other(it)));
             let overlay = thread::scope(|scope| {
-                let each = records_of_each(scope, (&folder, &identity), point.parts.changes.iter());
-                Overlay::new(&scratch, each.flatten())
+                Overlay::new(&scratch, open_each(scope, point.parts.changes.iter(), open).flatten())
             })?;
             let Point { origin, time, step, .. } = point;
             (
@@ -96,7 +115,7 @@ impl Opening {
             )
         };
         let reading = self.reading;
-        Ok(Archive { folder, identity, contents, signer, period, hash, scratch, reading })
+        Ok(Archive { folder, identity, contents, signer, period, hash, scratch, reading, slots })
     }
 
     /// Checks the files of the other points too, unless it was asked for one. Gives the times of those checked.
@@ -190,6 +209,13 @@ impl Opening {
     }
 }
 
+/// The check of a part that another shard reads.
+fn ensure_there(folder: &Folder, part: &Part) -> Result<()> {
+    let is_there = folder.length(part.name()) == Some(part.length);
+    ensure!(is_there, "{:?} is missing or damaged", folder.path_of(part.name()));
+    Ok(())
+}
+
 fn public_key(name: &str) -> Result<PublicKey> {
     let Ok(key) = name.parse() else {
         let access = Access::load(Path::new(name));
@@ -203,45 +229,84 @@ fn public_key(name: &str) -> Result<PublicKey> {
 }
 
 impl Archive {
-    /// Reads all of it, and passes each key to `visit`, always in the same order. Returns how many damaged lists it
-    /// has left out.
-    pub(crate) fn read(&self, mut visit: impl FnMut(Whole) -> Result<()>) -> Result<u64> {
+    /// Reads it, and passes what `prepare` makes of each key that it `picks` to `visit`, always in the same order.
+    /// Several threads prepare. Returns how many damaged lists it has left out.
+    pub(crate) fn read<T: Send>(
+        &self,
+        (picks, prepare): (Picks, impl Fn(Whole) -> Result<T> + Sync),
+        mut visit: impl FnMut(T) -> Result<()>,
+    ) -> Result<u64> {
         let (progress, mut keys) = (Progress::new(), 0);
-        let visit = |entry, share| {
+        let mut visit = |prepared, share| {
             progress.update(keys, || share);
             keys += 1;
-            visit(entry)
+            visit(prepared)
         };
         match &self.contents {
-            Contents::Point(point, overlay) => self.read_point(point, overlay, visit),
-            Contents::Earlier(it) => it.read((&self.folder, &self.identity), visit).map(|()| 0),
+            Contents::Point(point, overlay) => {
+                self.read_point((point, overlay), (picks, &prepare), visit)
+            }
+            Contents::Earlier(earlier) => {
+                let visit = |entry: Whole, share| match picks(entry.name()) {
+                    true => visit(prepare(entry)?, share),
+                    false => Ok(()),
+                };
+                earlier.read((&self.folder, &self.identity), visit).map(|()| 0)
+            }
         }
     }
 
-    fn read_point(
+    /// The heads of long lists come before the ranges' pages, so that it keeps only the pages that it needs.
+    fn read_point<T: Send>(
         &self,
-        point: &Point,
-        overlay: &Overlay,
-        mut visit: impl FnMut(Whole, f64) -> Result<()>,
+        (point, overlay): (&Point, &Overlay),
+        (picks, prepare): (Picks, &(impl Fn(Whole) -> Result<T> + Sync)),
+        mut visit: impl FnMut(T, f64) -> Result<()>,
     ) -> Result<u64> {
-        let (total, done) =
-            (point.parts.ranges.iter().map(|it| it.0.length).sum::<u64>(), Cell::new(0));
+        let (folder, identity, own) = (&self.folder, &self.identity, &self.slots);
+        let needed = point.parts.ranges.iter().filter_map(|(part, slots)| {
+            let slots =
+                if part.holds == Holds::Pages { slots.clone() } else { slots.intersection(own) };
+            (slots.count() > 0).then_some((part, slots))
+        });
+        let (pages, keys): (Vec<_>, Vec<_>) = needed.partition(|it| it.0.holds == Holds::Pages);
+        let total: u64 = keys.iter().chain(&pages).map(|it| it.0.length).sum();
+        let sort = |record| match record {
+            Record::Key(name, _) if !picks(&name) => None,
+            record => {
+                Some(record.into_whole().map_or_else(|it| Ok(Err(it)), |it| prepare(it).map(Ok)))
+            }
+        };
+        let open = |(part, slots): (&Part, SlotSet)| {
+            let (mut sorted, mut is_changed) = (Vec::new(), overlay.finder());
+            for record in records(folder, identity, part) {
+                let (id, record) = record?;
+                if slots.contains(slot(&id)) && !is_changed(&id)? {
+                    sorted.extend(sort(record).transpose()?);
+                }
+            }
+            anyhow::Ok((part.length, sorted))
+        };
         let (mut lists, mut skipped) = (LongLists::new(&Settings::new(self.scratch.clone()))?, 0);
+        let mut done = 0;
         thread::scope(|scope| {
-            let (ranges, opener) = (point.parts.ranges.iter(), (&self.folder, &self.identity));
-            let each = records_of_each(scope, opener, ranges.clone().map(|it| &it.0));
-            let ranges = ranges.zip(each).flat_map(|((part, slots), records)| {
-                done.update(|done| done + part.length);
-                records.filter(|it| it.as_ref().map_or(true, |(id, _)| slots.contains(slot(id))))
-            });
-            overlay.over(ranges).try_for_each(|record| {
-                let share = done.get() as f64 / total as f64;
-                lists.sift(record?)?.map_or(Ok(()), |entry| visit(entry, share))
-            })
+            let mut take = |lists: &mut LongLists, (length, sorted): (u64, Vec<_>)| {
+                done += length;
+                sorted.into_iter().try_for_each(|it| match it {
+                    Ok(prepared) => visit(prepared, done as f64 / total as f64),
+                    Err(piece) => Ok(lists.keep(piece)?),
+                })
+            };
+            open_each(scope, keys.into_iter(), open).try_for_each(|it| take(&mut lists, it?))?;
+            for record in overlay.records() {
+                take(&mut lists, (0, Vec::from_iter(sort(record?).transpose()?)))?;
+            }
+            lists.end_heads();
+            open_each(scope, pages.into_iter(), open).try_for_each(|it| take(&mut lists, it?))
         })?;
         while let Some(list) = lists.next_list().transpose() {
             match list.and_then(Whole::check) {
-                Ok(list) => visit(list, 1.0)?,
+                Ok(list) => visit(prepare(list)?, 1.0)?,
                 Err(error) => self.reading.skip(error).map(|()| skipped += 1)?,
             }
         }

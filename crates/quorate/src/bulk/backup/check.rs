@@ -18,12 +18,12 @@ pub(crate) struct CheckBackup {
 
 impl CheckBackup {
     pub(crate) fn run(self, global: &Global) -> Result<()> {
-        let (backup, mut keys) = (self.opening.open(global)?, 0);
-        let count_key = |_| {
+        let (backup, mut keys) = (self.opening.open(global, None)?, 0);
+        let count_key = |()| {
             keys += 1;
             Ok(())
         };
-        Skipped::default().add(backup.read(count_key)?);
+        Skipped::default().add(backup.read((&|_| true, |_| Ok(())), count_key)?);
         let times = self.opening.check_points(&backup, global)?;
         if let ([first, .., last], false) = (&times[..], global.json) {
             let points = count(times.len(), "restore point");

@@ -91,9 +91,20 @@ impl Link {
     }
 }
 
+/// What a part has. A long list's pages lie in other slots than its head, so a job that is only for some slots, or
+/// only for long lists, can leave most parts unread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Holds {
+    /// Absent ones too.
+    Keys,
+    Heads,
+    Pages,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Part {
     pub(super) file: Link,
+    pub(super) holds: Holds,
     pub(super) length: u64,
     /// The hash and the length of its index.
     pub(super) index: (Hash, u64),

@@ -10,7 +10,7 @@ use quorate_client::sorted::{Sorter, Table};
 use quorate_protocol::map::{SlotSet, slot};
 
 use super::directory::Directory;
-use super::format::{File, Link, Step};
+use super::format::{File, Holds, Link, Step};
 use super::points::Parts;
 
 /// Shows `visit` the summary of each record, and whether it is a step's. A key's last counts.
@@ -34,11 +34,16 @@ fn read(
 /// Shows `visit` the id of each long list that could not be restored from these parts.
 pub(super) fn damaged_lists(
     directory: &Directory,
-    (parts, scratch): (&Parts, &Path),
+    (mut parts, scratch): (Parts, &Path),
     visit: impl FnMut(Id) -> Result<()>,
 ) -> Result<()> {
+    // Other keys matter only where they replace a list's.
+    parts.ranges.retain(|(part, _)| part.holds != Holds::Keys);
+    if parts.ranges.is_empty() && parts.changes.iter().all(|part| part.holds == Holds::Keys) {
+        return Ok(());
+    }
     let mut check = ListCheck::new(scratch)?;
-    read(directory, parts, |id, summary, is_change| Ok(check.push(id, summary, is_change)?))?;
+    read(directory, &parts, |id, summary, is_change| Ok(check.push(id, summary, is_change)?))?;
     check.finish(visit)
 }
 

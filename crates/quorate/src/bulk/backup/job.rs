@@ -7,10 +7,10 @@ use quorate_client::cut::Unavailable;
 use quorate_protocol::map::SlotSet;
 
 use super::directory::{Known, Survey};
-use super::patience::Patience;
 use super::ranges::Plan;
 use super::steps::Steps;
 use crate::bulk::Progress;
+use crate::bulk::patience::Patience;
 use crate::output::note;
 use crate::times::date;
 

@@ -2,7 +2,7 @@
 //!
 //! | Modules | Their job |
 //! |---|---|
-//! | `job`, `ranges`, `steps`, `patience` | Copy a namespace, and then its changes |
+//! | `job`, `ranges`, `steps` | Copy a namespace, and then its changes |
 //! | `directory`, `parts`, `index`, `folder` | Write the files, and find what can be built on |
 //! | `archive`, `points`, `check` | Read a restore point |
 //! | `earlier`, `manifest` | Read what releases before 0.5.0 made |
@@ -18,12 +18,11 @@ mod job;
 mod key;
 mod manifest;
 mod parts;
-mod patience;
 mod points;
 mod ranges;
 mod steps;
 
-use std::num::NonZeroUsize;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -31,6 +30,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_client::Client;
 use quorate_client::cut::Settings;
 use quorate_client::keys::Access;
+use quorate_protocol::map::SLOTS;
 use serde_json::json;
 
 pub(super) use self::archive::{Archive, Opening};
@@ -42,9 +42,9 @@ use self::index::Comparison;
 use self::job::Job;
 pub(super) use self::key::BackupKey;
 use self::manifest::MANIFEST;
-use self::patience::Patience;
 use self::ranges::{COPIERS_A_GROUP, Copier, Plan};
 use self::steps::Steps;
+use super::patience::Patience;
 use super::shard::Shard;
 use super::source::{Reading, Skipped, temp_dir};
 use crate::output::{count, note, say};
@@ -106,15 +106,16 @@ impl Backup {
             let client = client.sibling()?;
             Ok(Copier { plan, directory, comparison, client, reading, skipped, patience })
         };
-        let groups = client.map().layout.groups.len().min(MOST_GROUPS);
-        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let copiers = (0..cores
+        let (map, slots) = (client.map(), self.shard.slots());
+        let own = (0..SLOTS).filter(|slot| slots.contains(*slot)).map(|it| map.layout.slots[it]);
+        let groups = BTreeSet::from_iter(own).len().min(MOST_GROUPS);
+        let copiers = (0..super::cores()
             .clamp(groups, (groups * COPIERS_A_GROUP).min(groups + SPARE_COPIERS)))
             .map(copier);
         let copiers = copiers.collect::<Result<Vec<_>>>()?;
         let steps =
             Steps { directory, client, settings, keep: self.keep, reading, skipped, own: None };
-        let (slots, every) = (self.shard.slots(), self.shard.is_first().then_some(self.every));
+        let every = self.shard.is_first().then_some(self.every);
         let job = Job { steps, plan, slots, follows: self.follow, every, patience };
         if self.follow {
             name_signer(access);

@@ -13,12 +13,13 @@ use quorate_client::Id;
 use quorate_client::cut::{Digest, IndexKey, Record, Summary};
 
 use super::folder::Folder;
-use super::format::{Hash, Link, Part, Records, hash};
+use super::format::{Hash, Holds, Link, Part, Records, hash};
+use crate::bulk::cores;
 
 /// A part ends with the record that makes it this long.
 const PART_BYTES: usize = 8 << 20;
-/// Opening a part takes about as long as using its records.
-const PARTS_AHEAD: usize = 2;
+/// How many threads may open parts for one that uses their records. Each takes about 30 MB.
+const MOST_OPENERS: usize = 4;
 
 /// Cuts the records of a step or a range into parts.
 pub(super) struct PartWriter<'a> {
@@ -26,13 +27,20 @@ pub(super) struct PartWriter<'a> {
     recipient: &'a age::pq::Recipient,
     key: &'a IndexKey,
     step: u64,
-    /// The open part, and how much it has been given.
-    part: Option<(StreamWriter<Vec<u8>>, usize)>,
+    /// By what they hold.
+    open: [Option<OpenPart>; 3],
     /// The last part's buffer.
     spare: Vec<u8>,
-    index: Vec<u8>,
     encoded: Vec<u8>,
     records: Records,
+}
+
+struct OpenPart {
+    holds: Holds,
+    writer: StreamWriter<Vec<u8>>,
+    /// How much it has been given.
+    length: usize,
+    index: Vec<u8>,
 }
 
 impl<'a> PartWriter<'a> {
@@ -41,10 +49,11 @@ impl<'a> PartWriter<'a> {
         (recipient, key): (&'a age::pq::Recipient, &'a IndexKey),
         step: u64,
     ) -> Self {
-        let (part, spare, index, encoded, records) = Default::default();
-        Self { folder, recipient, key, step, part, spare, index, encoded, records }
+        let (open, spare, encoded, records) = Default::default();
+        Self { folder, recipient, key, step, open, spare, encoded, records }
     }
 
+    /// It takes each id at most once.
     pub(super) fn push(&mut self, id: Id, record: &Record) -> Result<()> {
         self.push_unless(id, record, None)
     }
@@ -62,25 +71,32 @@ impl<'a> PartWriter<'a> {
         if stored.is_some() && stored == summary.digest() {
             return Ok(());
         }
-        let (writer, length) = match &mut self.part {
+        let holds = match summary {
+            Summary::Absent | Summary::Key(_) => Holds::Keys,
+            Summary::Head(..) => Holds::Heads,
+            Summary::Page(..) => Holds::Pages,
+        };
+        let open = &mut self.open[holds as usize];
+        let part = match open {
             Some(part) => part,
-            none => {
+            None => {
                 let encryptor = age::Encryptor::with_recipients([self.recipient as _].into_iter())?;
-                none.insert((encryptor.wrap_output(std::mem::take(&mut self.spare))?, 0))
+                let writer = encryptor.wrap_output(std::mem::take(&mut self.spare))?;
+                open.insert(OpenPart { holds, writer, length: 0, index: Vec::new() })
             }
         };
-        writer.write_all(&self.encoded)?;
-        (id, summary).serialize(&mut self.index)?;
-        *length += self.encoded.len();
-        self.records.keys += u64::from(!matches!(record, Record::Page(..)));
-        if *length >= PART_BYTES { self.end_part() } else { Ok(()) }
+        part.writer.write_all(&self.encoded)?;
+        (id, summary).serialize(&mut part.index)?;
+        part.length += self.encoded.len();
+        self.records.keys += u64::from(holds != Holds::Pages);
+        open.take_if(|it| it.length >= PART_BYTES).map_or(Ok(()), |full| self.end_part(full))
     }
 
-    fn end_part(&mut self) -> Result<()> {
-        let Some((writer, _)) = self.part.take() else { return Ok(()) };
-        let (bytes, index) = (writer.finish()?, self.key.seal(&self.index));
+    fn end_part(&mut self, OpenPart { holds, writer, index, .. }: OpenPart) -> Result<()> {
+        let (bytes, index) = (writer.finish()?, self.key.seal(&index));
         let part = Part {
             file: Link { step: self.step, hash: hash(&bytes) },
+            holds,
             length: bytes.len() as u64,
             index: (hash(&index), index.len() as u64),
         };
@@ -88,13 +104,13 @@ impl<'a> PartWriter<'a> {
         self.folder.create(part.index_name(), &index)?;
         self.spare = bytes;
         self.spare.clear();
-        self.index.clear();
         self.records.parts.push(part);
         Ok(())
     }
 
     pub(super) fn finish(mut self) -> Result<Records> {
-        self.end_part().map(|()| self.records)
+        let mut open = std::mem::take(&mut self.open).into_iter().flatten();
+        open.try_for_each(|part| self.end_part(part)).map(|()| self.records)
     }
 }
 
@@ -122,7 +138,7 @@ pub(super) fn decrypt(identity: &dyn age::Identity, encrypted: &[u8]) -> Result<
 }
 
 /// A part's records. They must not be read after an error.
-fn records(
+pub(super) fn records(
     folder: &Folder,
     identity: &dyn age::Identity,
     part: &Part,
@@ -134,17 +150,18 @@ fn records(
     rows(path, opened)
 }
 
-/// The records of each of these parts in turn. Threads check and decrypt the next few meanwhile.
-pub(super) fn records_of_each<'scope>(
+/// What `open` makes of each part in turn. Threads work on the next few meanwhile.
+pub(super) fn open_each<'scope, P: Send + 'scope, T: Send + 'scope>(
     scope: &'scope Scope<'scope, '_>,
-    (folder, identity): (&'scope Folder, &'scope age::pq::Identity),
-    parts: impl Iterator<Item = &'scope Part>,
-) -> impl Iterator<Item = impl Iterator<Item = Result<(Id, Record)>>> {
-    let mut opening = parts.map(move |part| scope.spawn(move || records(folder, identity, part)));
-    let mut ahead = VecDeque::from_iter(opening.by_ref().take(PARTS_AHEAD));
+    parts: impl Iterator<Item = P>,
+    open: impl Fn(P) -> T + Copy + Send + 'scope,
+) -> impl Iterator<Item = T> {
+    let mut opening = parts.map(move |part| scope.spawn(move || open(part)));
+    let mut ahead = VecDeque::from_iter(opening.by_ref().take(cores().min(MOST_OPENERS)));
     std::iter::from_fn(move || {
+        let opened = ahead.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic));
         ahead.extend(opening.next());
-        Some(ahead.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        Some(opened)
     })
 }
 

@@ -11,7 +11,7 @@ use quorate_protocol::map::{SLOTS, SlotSet};
 use super::directory::{Directory, Survey};
 use super::format::{Link, Range};
 use super::index::{Comparison, Unmet};
-use super::patience::Patience;
+use crate::bulk::patience::Patience;
 use crate::bulk::source::{Reading, Skipped, explain};
 
 /// About how long a range takes, which is what a kill loses.

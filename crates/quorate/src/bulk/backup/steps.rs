@@ -109,7 +109,7 @@ impl Steps<'_> {
         step.changes.extend(&own);
         if survey.is_covered() {
             step.ranges = survey.links();
-            // That reads every index, so a backup that follows does it only when it has new ranges or patches.
+            // That reads their indexes, so a backup that follows does it only when it has new ranges or patches.
             if step.ranges != last.body.ranges && survey.done().count() == SLOTS {
                 let checked = self.leave_out_damaged_lists(survey, &step);
                 let gone = checked.inspect_err(|_| drop(self.directory.discard(&own.parts)))?;
@@ -136,7 +136,7 @@ impl Steps<'_> {
         let mut parts = Parts::of(&self.directory.folder, &point.ranges, survey.last.link)?;
         parts.changes.extend_from_slice(&point.changes.parts);
         let mut writer = self.directory.part_writer(point.number);
-        index::damaged_lists(self.directory, (&parts, &self.settings.temp_dir), |id| {
+        index::damaged_lists(self.directory, (parts, &self.settings.temp_dir), |id| {
             let skipped = self.reading.skip(Error::NotApplied(Reason::Malformed));
             skipped.context("a long list is damaged")?;
             writer.push(id, &Record::Absent)

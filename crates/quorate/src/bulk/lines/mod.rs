@@ -20,7 +20,8 @@ use serde::{Deserialize, Serialize};
 /// Room for the longest name and value, with every byte escaped. A list's line may be longer.
 pub(super) const MAX_LINE: usize = 8 << 20;
 
-const CLOSE: &[u8] = b"}\n";
+pub(super) const CLOSE: &[u8] = b"}\n";
+const START: &[u8] = br#","export_start":true"#;
 
 const INCOMPLETE: &str = "this export failed or was cut short; make a new one. To import a part of \
     an export on purpose, remove `export_start` and `export_end` from its lines";
@@ -277,7 +278,23 @@ pub(super) fn encode_deletion(name: &[u8]) -> Vec<u8> {
 pub(super) fn export_entry(earlier: u64, entry: &Whole, output: &mut impl Write) -> Result<()> {
     output.write_all(if earlier == 0 { b"" } else { CLOSE })?;
     write_open(entry, output)?;
-    Ok(output.write_all(if earlier == 0 { br#","export_start":true"# } else { b"" })?)
+    Ok(output.write_all(if earlier == 0 { START } else { b"" })?)
+}
+
+/// Copies a whole line of an export to the place after `earlier` others, which is no later than the one it had.
+pub(super) fn export_again(earlier: u64, line: &[u8], output: &mut Vec<u8>) {
+    let open = line.strip_suffix(CLOSE).unwrap_or(line);
+    let start = if earlier == 0 && !open.ends_with(START) { START } else { b"" };
+    [open, start, CLOSE].into_iter().for_each(|it| output.extend_from_slice(it));
+}
+
+/// The name in a line that an export has written.
+pub(super) fn name_in(line: &[u8]) -> Option<Vec<u8>> {
+    let text = |rest| serde_json::Deserializer::from_slice(rest).into_iter::<String>().next()?.ok();
+    match line.strip_prefix(br#"{"key":"#) {
+        Some(rest) => text(rest).map(String::into_bytes),
+        None => BASE64_STANDARD.decode(text(line.strip_prefix(br#"{"key_base64":"#)?)?).ok(),
+    }
 }
 
 /// What follows the last of an export's `entries`.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quorate_client::spooled::Whole;
-use quorate_client::{Client, Error, Kind, Loader, MAX_VALUE};
+use quorate_client::{Client, Error, Kind, MAX_VALUE, Scan};
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::encode;
 use serde_json::{Value, json};
@@ -84,7 +84,9 @@ pub(crate) struct Restore {
 
 impl Restore {
     pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
-        let (backup, selection) = (self.opening.open(global)?, Selection::new(&self.selecting));
+        let selection = Selection::new(&self.selecting);
+        let only = selection.is_sharded.then(|| (client.namespace(), &selection.slots));
+        let backup = self.opening.open(global, only)?;
         let wanted = &Wanted::read(&backup, client, &selection)?;
         self.check_signer(&backup, wanted, client)?;
         let job = client.id(encode(&("quorate restore", backup.hash, &selection, self.overwrite)));
@@ -123,8 +125,9 @@ impl Restore {
         let is_stuck = self.overwrite && !client.end_unfinished_writes(LONGEST_WAIT)?;
         if is_stuck {
             // A key that such a write blocks would stop the deletes halfway.
-            let mut scan = wanted.scan().skip_unreadable();
-            while scan.wait_next().transpose().context(BLOCKED)?.is_some() {}
+            for mut scan in wanted.scans()?.map(Scan::skip_unreadable) {
+                while scan.wait_next().transpose().context(BLOCKED)?.is_some() {}
+            }
         }
         let present = if done > 0 || self.merge {
             Present::none()
@@ -153,12 +156,11 @@ impl Restore {
     /// Reads the namespace. It gives nothing if that holds anything which the backup lacks. It also counts the
     /// records that it has left out.
     fn within(&self, wanted: &Wanted) -> Result<(Option<Present>, u64)> {
-        let mut scan = self.opening.reading.tolerate(wanted.scan());
-        let found = wanted.compare(&mut scan, |_, difference| match difference {
+        let scans = wanted.scans()?.map(|scan| self.opening.reading.tolerate(scan));
+        wanted.compare(scans, |_, difference| match difference {
             Difference::Unreadable(error) => Err(error.into()),
             Difference::Extra | Difference::Changed => Ok(false),
-        })?;
-        Ok((found, scan.skipped()))
+        })
     }
 
     fn put(
@@ -170,11 +172,8 @@ impl Restore {
     ) -> Result<Expired> {
         let (mut loader, mut expired) = (wanted.loader(), Expired::default());
         let replaces = self.overwrite || self.merge;
-        let drain = |loader: &mut Loader| {
-            loader.drain().context(WRITE_FAILED)?;
-            ensure!(loader.take_refused().is_empty(), FOREIGN);
-            Ok(())
-        };
+        // The next place to save, once so many writes have ended.
+        let mut next = None;
         wanted.each(|number, entry| {
             expired.count(&entry);
             if number < done {
@@ -197,14 +196,17 @@ impl Restore {
                 list => put_if_absent(client, &list).map(|is_put| is_refused = !is_put),
             }
             .context(WRITE_FAILED)?;
-            ensure!(!is_refused, FOREIGN);
+            ensure!(!is_refused && loader.take_refused().is_empty(), FOREIGN);
+            let (begun, ended) = loader.counts();
             if place.is_due_after(weight) {
-                drain(&mut loader)?;
-                place.save(number + 1);
+                next.get_or_insert((number + 1, begun));
             }
+            next.take_if(|it| it.1 <= ended).into_iter().for_each(|(done, _)| place.save(done));
             Ok(())
         })?;
-        drain(&mut loader).map(|()| expired)
+        loader.drain().context(WRITE_FAILED)?;
+        ensure!(loader.take_refused().is_empty(), FOREIGN);
+        Ok(expired)
     }
 
     /// Makes the checks of a backup's signer that need the cluster.
@@ -233,10 +235,11 @@ impl Restore {
 /// Deletes each selected key that holds anything but what is wanted, and gives what is left.
 fn delete_rest(wanted: &Wanted, client: &Client, summary: &mut Value) -> Result<Present> {
     let (mut loader, mut extra) = (wanted.loader(), 0);
-    let present = wanted.compare(&mut wanted.scan().skip_unreadable(), |name, difference| {
-        extra += usize::from(matches!(difference, Difference::Extra));
-        loader.delete(name).context(WRITE_FAILED).map(|()| true)
-    })?;
+    let (present, _) =
+        wanted.compare(wanted.scans()?.map(Scan::skip_unreadable), |name, difference| {
+            extra += usize::from(matches!(difference, Difference::Extra));
+            loader.delete(name).context(WRITE_FAILED).map(|()| true)
+        })?;
     loader.drain().context(WRITE_FAILED)?;
     note(format_args!("Deleted {} that the backup lacks.", count(extra, "key")));
     summary["deleted"] = extra.into();

@@ -28,7 +28,7 @@ pub(super) struct Selection {
     excluded: Prefixes,
     /// Of the namespace that is restored into.
     pub(super) slots: SlotSet,
-    is_sharded: bool,
+    pub(super) is_sharded: bool,
 }
 
 /// They are sorted, and none starts with another.
@@ -66,14 +66,9 @@ impl Selection {
         self.included.begin(b"")
     }
 
-    /// The key's id, if it is selected.
-    pub(super) fn id(&self, client: &Client, name: &[u8]) -> Option<quorate_client::Id> {
-        self.has_name(name).then(|| client.id(name)).filter(|id| self.slots.contains(slot(id)))
-    }
-
     /// Whether it is selected. That seldom needs its id.
     pub(super) fn has(&self, client: &Client, name: &[u8]) -> bool {
-        if self.is_sharded { self.id(client, name).is_some() } else { self.has_name(name) }
+        self.has_name(name) && (!self.is_sharded || self.slots.contains(slot(&client.id(name))))
     }
 
     pub(super) fn has_name(&self, name: &[u8]) -> bool {

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::iter::Peekable;
+use std::sync::mpsc;
+use std::thread;
 
 use anyhow::Result;
 use quorate_client::sorted::{Sorter, Table};
@@ -10,11 +12,14 @@ use quorate_client::{Client, Entry, Error, Id, Loader, Scan, ScanPosition};
 
 use super::selection::Selection;
 use crate::bulk::backup::Archive;
-use crate::bulk::digest;
-use crate::bulk::source::Skipped;
+use crate::bulk::source::{Skipped, explain};
+use crate::bulk::{cores, digest};
 
-/// The most entries of a scan that it keeps.
-const ENTRIES: usize = 64;
+/// The most entries of a scan that it keeps, and about their bytes.
+const ENTRIES: usize = 512;
+const ENTRY_BYTES: usize = 4 << 20;
+/// One thread, with its client's, reads about a third as fast as a group can answer.
+const MOST_SCANS: usize = 4;
 
 /// The keys to restore. Each has a *number*, which is its place in the backup's order.
 pub(super) struct Wanted<'a> {
@@ -68,33 +73,36 @@ impl<'a> Wanted<'a> {
         selection: &'a Selection,
     ) -> Result<Self> {
         let (mut sorter, mut keys) = (Sorter::new(&backup.scratch), 0);
-        let skipped = backup.read(|entry| {
-            if let Some(id) = selection.id(client, entry.name()) {
-                sorter.push(id, (fingerprint(client, &entry)?, keys))?;
+        let row = |entry: Whole| Ok((client.id(entry.name()), fingerprint(client, &entry)?));
+        let skipped =
+            backup.read((&|name| selection.has(client, name), row), |(id, fingerprint)| {
+                sorter.push(id, (fingerprint, keys))?;
                 keys += 1;
-            }
-            Ok(())
-        });
+                Ok(())
+            });
         Skipped::default().add(skipped?);
         Ok(Self { backup, client, selection, table: sorter.into_table()?, keys })
     }
 
     /// Reads them again, with their numbers.
     pub(super) fn each(&self, mut visit: impl FnMut(u64, Whole) -> Result<()>) -> Result<()> {
-        let mut numbers = 0..;
-        let visit = |entry: Whole| match self.selection.has(self.client, entry.name()) {
-            true => visit(numbers.next().expect("they never end"), entry),
-            false => Ok(()),
-        };
-        self.backup.read(visit).map(drop)
+        let (mut numbers, Self { client, selection, .. }) = (0.., self);
+        let visit = |entry| visit(numbers.next().expect("they never end"), entry);
+        self.backup.read((&|name| selection.has(client, name), Ok), visit).map(drop)
     }
 
-    /// A scan of the selected slots, which gives only the heads of long lists.
-    pub(super) fn scan(&self) -> Scan {
-        let position = ScanPosition::default().part(|slot| self.selection.slots.contains(slot));
-        let scan =
-            self.client.scan_from(position).heads_only().temp_dir(self.backup.scratch.clone());
-        if self.selection.is_whole() { scan.hurried() } else { scan }
+    /// Scans that share the selected slots, and give only the heads of long lists.
+    pub(super) fn scans(&self) -> Result<impl Iterator<Item = Scan>> {
+        let (mut left, mut scans) = (self.selection.slots.clone(), Vec::new());
+        for count in (1..=cores().min(MOST_SCANS).min(left.count())).rev() {
+            let slots = left.lowest(left.count() / count);
+            let position = ScanPosition::default().part(|slot| slots.contains(slot));
+            let scan = self.client.sibling()?.scan_from(position).on_one_client();
+            let scan = scan.heads_only().temp_dir(self.backup.scratch.clone());
+            scans.push(if self.selection.is_whole() { scan.hurried() } else { scan });
+            left = left.without(&slots);
+        }
+        Ok(scans.into_iter())
     }
 
     pub(super) fn loader(&self) -> Loader {
@@ -102,54 +110,45 @@ impl<'a> Wanted<'a> {
         if self.selection.is_whole() { loader.hurried() } else { loader }
     }
 
-    /// Reads such a scan, and passes each selected key that differs to `goes_on`. It gives nothing if that says to
-    /// stop.
+    /// Reads such scans side by side, and passes each selected key that differs to `goes_on`. It gives nothing if
+    /// that says to stop. It also counts the records that they have left out.
     pub(super) fn compare(
         &self,
-        scan: &mut Scan,
+        scans: impl Iterator<Item = Scan>,
         mut goes_on: impl FnMut(Vec<u8>, Difference) -> Result<bool>,
-    ) -> Result<Option<Present>> {
-        let (mut find, mut present, mut count) =
-            (self.table.finder(), Sorter::new(&self.backup.scratch), 0);
-        let mut entries =
-            std::iter::from_fn(|| Some((scan.wait_next()?, scan.last_id()))).fuse().peekable();
-        while entries.peek().is_some() {
-            let (mut shared, mut rows) = (Vec::new(), Vec::new());
-            for (entry, id) in entries.by_ref().take(ENTRIES) {
-                let entry = entry.map_err(crate::bulk::source::explain)?;
-                let Some(id) = id.filter(|_| self.selection.has_name(&entry.name)) else {
-                    continue;
-                };
-                if let Some(row) = find(&id)? {
-                    rows.push((entry.name.clone(), row));
-                    shared.push(entry);
-                } else if !goes_on(entry.name, Difference::Extra)? {
-                    return Ok(None);
+    ) -> Result<(Option<Present>, u64)> {
+        let (mut present, mut count) = (Sorter::new(&self.backup.scratch), 0);
+        let (table, client, selection) = (&self.table, self.client, self.selection);
+        thread::scope(|scope| {
+            let (sender, findings) = mpsc::sync_channel(4 * MOST_SCANS);
+            let readers = Vec::from_iter(scans.map(|mut scan| {
+                let (sender, mut find) = (sender.clone(), table.finder());
+                scope.spawn(move || {
+                    while let Some(found) =
+                        judge(&mut scan, &mut find, (client, selection)).transpose()
+                    {
+                        if found.is_err() | sender.send(found).is_err() {
+                            break;
+                        }
+                    }
+                    scan.skipped()
+                })
+            }));
+            drop(sender);
+            for found in findings {
+                let Findings { same, different } = found?;
+                count += same.len() as u64;
+                same.into_iter().try_for_each(|number| present.push(sortable(number), ()))?;
+                for (name, difference) in different {
+                    if !goes_on(name, difference)? {
+                        return Ok((None, 0));
+                    }
                 }
             }
-            for ((name, (wanted, number)), found) in
-                rows.into_iter().zip(fingerprints(self.client, shared))
-            {
-                let difference = match found {
-                    Ok(None) => continue,
-                    Ok(Some(found)) if found == wanted => {
-                        present.push(sortable(number), ())?;
-                        count += 1;
-                        continue;
-                    }
-                    Ok(Some(_)) => Difference::Changed,
-                    Err(error) if error.reason().is_unreadable_record() => {
-                        Difference::Unreadable(error)
-                    }
-                    Err(error) => return Err(error.into()),
-                };
-                if !goes_on(name, difference)? {
-                    return Ok(None);
-                }
-            }
-        }
-        let numbers: Numbers = Box::new(present.finish()?);
-        Ok(Some(Present { numbers: numbers.peekable(), count }))
+            let skipped = readers.into_iter().map(|it| it.join().expect("no thread panics")).sum();
+            let numbers: Numbers = Box::new(present.finish()?);
+            Ok((Some(Present { numbers: numbers.peekable(), count }), skipped))
+        })
     }
 
     /// Whether these are all of them, but for those that may have expired.
@@ -165,6 +164,49 @@ impl<'a> Wanted<'a> {
         let Some((deadline, name)) = last_lacking else { return Ok(true) };
         Ok(deadline <= self.client.times(name).wait()?.later)
     }
+}
+
+/// What a scan's next few entries have shown.
+#[derive(Default)]
+struct Findings {
+    /// The numbers of the keys that hold what is wanted.
+    same: Vec<u64>,
+    different: Vec<(Vec<u8>, Difference)>,
+}
+
+/// It gives nothing at the scan's end.
+fn judge(
+    scan: &mut Scan,
+    find: &mut impl FnMut(&Id) -> io::Result<Option<(Id, u64)>>,
+    (client, selection): (&Client, &Selection),
+) -> Result<Option<Findings>> {
+    let (mut findings, mut count, mut bytes) = (Findings::default(), 0, 0);
+    let (mut shared, mut rows) = (Vec::new(), Vec::new());
+    while count < ENTRIES
+        && bytes < ENTRY_BYTES
+        && let Some(entry) = scan.wait_next().transpose().map_err(explain)?
+    {
+        (count, bytes) = (count + 1, bytes + entry.value.len());
+        let Some(id) = scan.last_id().filter(|_| selection.has_name(&entry.name)) else { continue };
+        if let Some(row) = find(&id)? {
+            rows.push((entry.name.clone(), row));
+            shared.push(entry);
+        } else {
+            findings.different.push((entry.name, Difference::Extra));
+        }
+    }
+    for ((name, (wanted, number)), found) in rows.into_iter().zip(fingerprints(client, shared)) {
+        match found {
+            Ok(None) => {}
+            Ok(Some(found)) if found == wanted => findings.same.push(number),
+            Ok(Some(_)) => findings.different.push((name, Difference::Changed)),
+            Err(error) if error.reason().is_unreadable_record() => {
+                findings.different.push((name, Difference::Unreadable(error)));
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok((count > 0).then_some(findings))
 }
 
 fn fingerprint(client: &Client, entry: &Whole) -> Result<Id, Error> {

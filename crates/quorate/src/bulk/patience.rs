@@ -1,4 +1,4 @@
-//! Decides how long a backup waits for the cluster.
+//! Decides how long a copy waits for the cluster.
 
 use std::time::{Duration, Instant};
 
@@ -8,7 +8,7 @@ use crate::output::note;
 
 const PAUSE: Duration = Duration::from_millis(500);
 
-/// A backup that follows waits for ever. Another waits out a fault for as long as it had worked.
+/// A backup that follows waits for ever. Another copy waits out a fault for as long as it had worked.
 #[derive(Clone, Copy)]
 pub(super) struct Patience {
     is_endless: bool,

@@ -1,4 +1,11 @@
 //! `quorate export`.
+//!
+//! A line that has gone into a stream can't be taken back when its key changes, so a stream gets its first line once a
+//! temporary copy has become a snapshot. A file is written at once, and mended.
+
+mod draft;
+mod mend;
+mod partial;
 
 use std::fs::{File, Metadata};
 use std::io::{self, BufWriter, Write};
@@ -9,10 +16,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use quorate_client::Client;
 
+use self::draft::Draft;
+use self::partial::is_same_file;
 use super::checkpoint::{Checkpoint, Left};
-use super::partial::{Partial, is_same_file};
-use super::source::{Reading, Source};
-use super::{Progress, lines};
+use super::lines;
+use super::source::{Reading, Skipped, Source};
+use crate::output::{count, note, say};
 
 /// Write every key and value as unencrypted JSON Lines
 #[derive(Debug, clap::Args)]
@@ -34,10 +43,27 @@ impl Export {
             let opened = File::options().write(true).open(file);
             let stream = opened.with_context(|| format!("can't open {file:?}"))?;
             ensure!(is_own_stream(&stream.metadata()?), "{file:?} changed as it was opened");
-            self.write_stream(open, stream)?.report(json.then(Default::default), "Exported", file)
+            let source = self.write_stream(open, stream)?;
+            self.report((source.keys(), source.skipped()), json)
         } else {
-            self.write_file(&open()?, json)
+            let (keys, skipped) = self.write_file(&open()?)?;
+            Skipped::default().add(skipped);
+            self.report((keys, skipped), json)
         }
+    }
+
+    fn report(&self, (keys, skipped): (u64, u64), json: bool) -> Result<()> {
+        let mut summary = serde_json::json!({ "keys": keys });
+        if skipped > 0 {
+            summary["skipped"] = skipped.into();
+        }
+        match json {
+            true => say(summary)?,
+            false => {
+                note(format_args!("Exported {} to {:?}.", count(keys as usize, "key"), self.file))
+            }
+        }
+        Ok(())
     }
 
     /// Whoever reads the stream may not see the exit code, so a failure is written there too.
@@ -62,40 +88,29 @@ impl Export {
         Ok(source)
     }
 
-    fn write_file(&self, client: &Client, json: bool) -> Result<()> {
-        let file = &self.file;
-        let path = file.with_added_extension("partial");
+    /// Returns how many keys it has, and how many records it lacks.
+    fn write_file(&self, client: &Client) -> Result<(u64, u64)> {
+        let (file, [partial, aside]) = (&self.file, draft::paths(&self.file));
         let checkpoint = file.with_added_extension("checkpoint");
         let mut checkpoint = Checkpoint::new(checkpoint, "export-checkpoint", client);
         if let Err(taken) = ensure_absent(file) {
             // A run that was killed after its rename has left its checkpoint, where `import` keeps one.
-            if !path.exists() && matches!(checkpoint.read::<()>(), Ok(Left::State(..))) {
+            if !partial.exists() && matches!(checkpoint.read_any(), Ok(Left::State(..))) {
+                partial::remove(&aside)?;
                 checkpoint.remove()?;
             }
             return Err(taken);
         }
         if !checkpoint.exists() {
             // The checkpoint comes first, so a partial file without one is somebody else's.
-            ensure_absent(&path)?;
+            ensure_absent(&partial).and_then(|()| ensure_absent(&aside))?;
             checkpoint.save(&()).with_context(|| format!("can't create {file:?}"))?;
         }
-        checkpoint.read::<()>()?;
-        let mut partial = Partial::open(&path)?;
-        let unwritable = || format!("can't write {path:?}");
-        let incomplete = "the export is incomplete; run the command again";
-        let directory = std::path::absolute(file)?.with_file_name("");
-        let (mut source, progress) = (self.reading.snapshot(client, &directory)?, Progress::new());
-        while let Some(entry) = source.next().context(incomplete)? {
-            let earlier = source.keys() - 1;
-            lines::export_entry(earlier, &entry, partial.output()).with_context(unwritable)?;
-            progress.update(earlier, || source.progress());
-        }
-        drop(progress);
-        let end = lines::export_end(source.keys());
-        partial.output().write_all(end.as_bytes()).with_context(unwritable)?;
-        partial.finish(file).with_context(|| format!("can't create {file:?}"))?;
-        checkpoint.remove()?;
-        source.report(json.then(Default::default), "Exported", file)
+        checkpoint.read_any()?;
+        let draft = Draft::open(file, (client, self.reading), &mut checkpoint)?;
+        let counts =
+            draft.finish(file).context("the export is incomplete; run the command again")?;
+        checkpoint.remove().map(|()| counts)
     }
 }
 
