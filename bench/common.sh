@@ -102,18 +102,18 @@ start_cluster() {
     await "the cluster" test -f "$cluster/dev.json"
 }
 
-# start_etcd PROGRAM: starts three members from port $PORT on, in place of any other store. It sets
+# start_etcd PROGRAM: starts $MEMBERS members from port $PORT on, in place of any other store. It sets
 # $etcd_store to the load generator's flags for them.
 start_etcd() {
     stop
-    : "${PORT:=23700}"
+    : "${PORT:=23700}" "${MEMBERS:=3}"
     local peers='' members=''
-    for n in 0 1 2; do
-        peers+=,m$n=http://127.0.0.1:$((PORT + 3 + n))
+    for ((n = 0; n < MEMBERS; n++)); do
+        peers+=,m$n=http://127.0.0.1:$((PORT + MEMBERS + n))
         members+=,127.0.0.1:$((PORT + n))
     done
-    for n in 0 1 2; do
-        local client=http://127.0.0.1:$((PORT + n)) peer=http://127.0.0.1:$((PORT + 3 + n))
+    for ((n = 0; n < MEMBERS; n++)); do
+        local client=http://127.0.0.1:$((PORT + n)) peer=http://127.0.0.1:$((PORT + MEMBERS + n))
         spawn "$1" --name "m$n" --data-dir "$data/etcd$n" --initial-cluster "${peers#,}" \
             --listen-client-urls "$client" --advertise-client-urls "$client" \
             --listen-peer-urls "$peer" --initial-advertise-peer-urls "$peer" \
@@ -121,7 +121,7 @@ start_etcd() {
             2>"$OUT/etcd$n.log"
         await etcd test -d "$data/etcd$n"
     done
-    for n in 0 1 2; do
+    for ((n = 0; n < MEMBERS; n++)); do
         await etcd grep -q 'ready to serve client requests' "$OUT/etcd$n.log"
     done
     # shellcheck disable=SC2034
