@@ -82,6 +82,11 @@ impl Recovery {
         self.attempts.push(attempt);
     }
 
+    /// The last of the writes that may still take effect.
+    pub(super) fn latest(&self) -> Option<&Own> {
+        self.attempts.last()
+    }
+
     /// The write with this fingerprint that the call has made.
     pub(super) fn own(&self, fingerprint: Fingerprint) -> Option<(Found, &Arc<HashedWrite>)> {
         let at = self.attempts.iter().position(|own| own.fingerprint() == fingerprint)?;
@@ -180,7 +185,7 @@ impl Recovery {
 
     /// The lowest ballot of a chosen write that would tell whether the call's own have taken effect.
     pub(super) fn telling_ballot(&self) -> Option<Ballot> {
-        self.attempts.last().map(|own| own.link().header.ballot)
+        self.latest().map(|own| own.link().header.ballot)
     }
 
     /// The lowest ballot of a write that could absorb the call.
