@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use super::turn::Exchange;
+use super::column::Column;
 use crate::client::{Cause, Decision, Failure, Operation, Success, Turn};
 use quorate_protocol::formats::write::Link;
 use quorate_protocol::map::{GroupId, Layout};
@@ -33,12 +33,14 @@ pub(super) trait Decide {
 }
 
 /// Who decides what a hosted write writes.
-#[allow(clippy::large_enum_variant, reason = "most are turns, which would each need a box")]
+#[derive(Clone)]
 pub(super) enum Decider {
     None,
     Function(Rc<dyn Decide>),
-    /// The task that has started it.
-    Task(Exchange),
+    /// It is also told when this key's write ends.
+    Column(Rc<dyn Column>, Id),
+    /// Its column has given up the turn.
+    Left,
 }
 
 /// An operation, from its start until it has ended and its task has left it.
@@ -50,14 +52,10 @@ pub(super) struct Slot {
     pub(super) bytes_shown: usize,
     has_ended: bool,
     permit: Option<Permit>,
-    result: Option<Ended>,
+    result: Option<Box<Ended>>,
 }
 
 impl Slot {
-    pub(super) fn has_ended(&self) -> bool {
-        self.has_ended
-    }
-
     /// Gives its result, once.
     pub(super) fn poll(&mut self, context: &Context) -> Poll<Ended> {
         if self.result.is_none()
@@ -65,7 +63,7 @@ impl Slot {
         {
             self.waker = Some(context.waker().clone());
         }
-        self.result.take().map_or(Poll::Pending, Poll::Ready)
+        self.result.take().map_or(Poll::Pending, |result| Poll::Ready(*result))
     }
 }
 
@@ -170,6 +168,16 @@ impl Calls {
         own.has_ended.then(|| self.slots.remove(slot))
     }
 
+    /// Has a column's write give up its turn. That column is given back.
+    pub(super) fn leave_column(&mut self, slot: usize) -> Decider {
+        let own = &mut self.slots[slot];
+        own.is_left = true;
+        if let Decider::Column(_, id) = own.decider {
+            self.woken.push(id);
+        }
+        std::mem::replace(&mut own.decider, Decider::Left)
+    }
+
     pub(super) fn push(&mut self, mut call: Call) {
         let lane = self.lanes.entry(self.group_of(&call.id)).or_default();
         let queue = match &call.operation {
@@ -236,9 +244,9 @@ impl Calls {
         overdue
     }
 
-    /// Frees the place of a call that has ended, and wakes its task. A slot that has been left is given back,
-    /// since dropping its function may leave other calls.
-    pub(super) fn end(&mut self, slot: usize, result: Ended) -> Option<Slot> {
+    /// Frees the place of a call that has ended, and wakes its task. If no task waits for the slot, its decider and
+    /// the result are given back, since whatever becomes of those may start or leave other calls.
+    pub(super) fn end(&mut self, slot: usize, result: Ended) -> Option<(Decider, Ended)> {
         let own = &mut self.slots[slot];
         if let Some(permit) = own.permit {
             self.lanes.entry(permit.group).or_default().running -= 1;
@@ -248,10 +256,10 @@ impl Calls {
                     Some(self.value_bytes.map_or(bytes, |mean| (7 * mean + bytes) / 8));
             }
         }
-        if own.is_left {
-            return Some(self.slots.remove(slot));
+        if own.is_left || matches!(own.decider, Decider::Column(..)) {
+            return Some((self.slots.remove(slot).decider, result));
         }
-        (own.has_ended, own.result) = (true, Some(result));
+        (own.has_ended, own.result) = (true, Some(result.into()));
         own.waker.iter().for_each(Waker::wake_by_ref);
         None
     }

@@ -20,8 +20,9 @@ use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
 use super::call::{Answer, Call, Name};
-use super::calls::{self, Calls, Decide, Decider, Ended, Slot};
 use super::consent::Consent;
+use super::calls::{self, Calls, Decider, Ended, Slot};
+use super::column::Column;
 use super::read;
 use super::transaction::{MAX_TRANSACTION_BYTES, Transactions};
 use super::write::Writer;
@@ -330,8 +331,7 @@ impl Executor {
             timers,
             timers_made,
         });
-        let handle =
-            Handle { shared, deadline: 0, latest: 0, terms: Terms::default(), is_admitted: false };
+        let handle = Handle { shared, deadline: 0, latest: 0, terms: Terms::default() };
         Self {
             handle,
             jobs,
@@ -525,8 +525,10 @@ fn own_slot(token: Token) -> Option<usize> {
 
 impl Shared {
     fn end(&self, slot: usize, result: Ended) {
-        let left = self.calls.borrow_mut().end(slot, result);
-        drop(left);
+        let ended = self.calls.borrow_mut().end(slot, result);
+        if let Some((Decider::Column(column, id), result)) = ended {
+            column.end(id, result);
+        }
     }
 
     fn answer<T: 'static>(&self, caller: oneshot::Sender<T>, result: T) {
@@ -540,25 +542,23 @@ impl Shared {
 
 impl Host for Executor {
     fn decide(&mut self, token: Token, turn: &Turn) -> Decision {
-        let function: Rc<dyn Decide> = match own_slot(token) {
+        let decider = match own_slot(token) {
             None => match &self.waiters[&token] {
-                Waiter::Update(writer) => writer.clone(),
-                _ => unreachable!("no other call is hosted"),
+                Waiter::Update(writer) => Decider::Function(writer.clone()),
+                _ => Decider::None,
             },
             Some(slot) => {
-                let Slot { decider, is_left, waker, bytes_shown, .. } =
-                    &mut self.handle.shared.calls.borrow_mut().slots[slot];
-                *bytes_shown = turn.found.bytes().map_or(0, <[u8]>::len);
-                match decider {
-                    Decider::Task(exchange) => {
-                        return exchange.decide(turn, *is_left, waker.as_ref());
-                    }
-                    Decider::Function(function) => function.clone(),
-                    Decider::None => unreachable!("it is not hosted"),
-                }
+                let slot = &mut self.handle.shared.calls.borrow_mut().slots[slot];
+                slot.bytes_shown = turn.found.bytes().map_or(0, <[u8]>::len);
+                slot.decider.clone()
             }
         };
-        function.decide(turn)
+        match decider {
+            Decider::Function(function) => function.decide(turn),
+            Decider::Column(column, id) => column.decide(id, turn),
+            Decider::Left => Decision::Keep,
+            Decider::None => unreachable!("it is not hosted"),
+        }
     }
 
     fn consent(&mut self, token: Token, write: &Link) -> Poll<bool> {
@@ -574,8 +574,7 @@ impl Host for Executor {
 
     fn is_left(&self, token: Token) -> bool {
         let slots = &self.handle.shared.calls.borrow().slots;
-        let is_left = |slot: &Slot| slot.is_left && matches!(slot.decider, Decider::Task(_));
-        own_slot(token).is_some_and(|slot| is_left(&slots[slot]))
+        own_slot(token).is_some_and(|slot| matches!(slots[slot].decider, Decider::Left))
     }
 
     fn has_callers(&self, mut open: &mut dyn Iterator<Item = Token>) -> bool {
@@ -602,18 +601,12 @@ pub(super) struct Handle {
     pub(super) deadline: Micros,
     latest: Micros,
     pub(super) terms: Terms,
-    is_admitted: bool,
 }
 
 impl Handle {
     /// The same, with another deadline.
     pub(super) fn until(&self, deadline: Micros) -> Self {
         Self { deadline, latest: deadline, ..self.clone() }
-    }
-
-    /// The same, whose operations the client neither holds back nor refuses if they `are_admitted`.
-    pub(super) fn admitting(&self, are_admitted: bool) -> Self {
-        Self { is_admitted: are_admitted, ..self.clone() }
     }
 
     pub(super) fn on(&self, terms: Terms) -> Self {
@@ -633,11 +626,31 @@ impl Handle {
 
     /// The same, for a [hosted](crate::client::Write::hosted) write.
     pub(super) fn host(&self, id: Id, operation: Operation, decider: Decider) -> Started {
-        let (&Self { deadline, latest, is_admitted, .. }, mut calls) =
-            (self, self.shared.calls.borrow_mut());
+        Started { shared: self.shared.clone(), slot: self.push(decider, (id, operation), false) }
+    }
+
+    /// Starts a hosted write whose function and result are a `column`'s, and gives its slot. The client neither holds
+    /// it back nor refuses it if it `is_admitted`.
+    pub(super) fn start_in(
+        &self,
+        column: Rc<dyn Column>,
+        (id, write): (Id, Operation),
+        is_admitted: bool,
+    ) -> usize {
+        self.push(Decider::Column(column, id), (id, write), is_admitted)
+    }
+
+    /// Takes a write that has yet to end out of its column, and gives up its turn.
+    pub(super) fn leave_column(&self, slot: usize) {
+        let column = self.shared.calls.borrow_mut().leave_column(slot);
+        drop(column);
+    }
+
+    fn push(&self, decider: Decider, (id, operation): (Id, Operation), is_admitted: bool) -> usize {
+        let (&Self { deadline, latest, .. }, mut calls) = (self, self.shared.calls.borrow_mut());
         let slot = calls.open(decider);
         calls.push(calls::Call { slot, id, operation, deadline, latest, is_admitted });
-        Started { shared: self.shared.clone(), slot }
+        slot
     }
 
     /// Has the client call again the function for which the key's writes wait.
@@ -716,23 +729,11 @@ pub(super) struct Started {
     slot: usize,
 }
 
-impl Started {
-    pub(super) fn with<T>(&self, action: impl FnOnce(&mut Slot) -> T) -> T {
-        action(&mut self.shared.calls.borrow_mut().slots[self.slot])
-    }
-
-    /// Has the client call its function again, unless it has ended. It is a write of `id`.
-    pub(super) fn wake(&self, id: Id) {
-        let calls = &mut *self.shared.calls.borrow_mut();
-        calls.woken.extend((!calls.slots[self.slot].has_ended()).then_some(id));
-    }
-}
-
 impl Future for Started {
     type Output = Result<Success, Error>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        self.with(|slot| slot.poll(context)).map_err(Error::from)
+        self.shared.calls.borrow_mut().slots[self.slot].poll(context).map_err(Error::from)
     }
 }
 

@@ -100,21 +100,10 @@ impl Held {
         first: Option<usize>,
         steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>> + Clone,
     ) -> Result<Vec<T>, E> {
-        match first {
-            Some(first) => Box::pin(self.sample_and_run(first, steps)).await,
-            None => all(steps).await,
-        }
-    }
-
-    async fn sample_and_run<T, E>(
-        &self,
-        first: usize,
-        steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>> + Clone,
-    ) -> Result<Vec<T>, E> {
-        let (keys, Count { bytes, expired, total }) = (steps.len(), &*self.count);
+        let Some(first) = first else { return all(steps).await };
         let mut steps = steps;
         // Each gives its key's step, as often as that is needed.
-        let starts = Vec::from_iter((0..keys).map(|_| {
+        let starts = Vec::from_iter((0..steps.len()).map(|_| {
             let start = steps.clone();
             steps.next();
             start
@@ -122,6 +111,16 @@ impl Held {
         let run = |wave: Vec<usize>| {
             all(wave.into_iter().map(|key| starts[key].clone().next().expect("it has a step")))
         };
+        Box::pin(self.sample_and_run((first, starts.len()), run)).await
+    }
+
+    /// The same for so many `keys`, of which `run` takes a wave by their numbers.
+    pub(super) async fn sample_and_run<T, E, F: Future<Output = Result<Vec<T>, E>>>(
+        &self,
+        (first, keys): (usize, usize),
+        run: impl Fn(Vec<usize>) -> F,
+    ) -> Result<Vec<T>, E> {
+        let Count { bytes, expired, total } = &*self.count;
         let (mut unread, mut size) = (Vec::from_iter(0..keys), first);
         let (mut kept, mut dropped) = (Vec::with_capacity(keys), Vec::new());
         while !unread.is_empty() {

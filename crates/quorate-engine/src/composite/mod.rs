@@ -8,6 +8,7 @@
 mod call;
 mod calls;
 mod consent;
+mod column;
 mod cut;
 mod executor;
 mod held;
@@ -15,7 +16,6 @@ mod position;
 mod read;
 mod scan;
 mod transaction;
-mod turn;
 mod update;
 mod window;
 mod write;

@@ -146,9 +146,14 @@ impl Attempt {
         Some((ballot, Intent { id: self.id, old, new, premises: self.premises.as_stored() }))
     }
 
-    /// Whether its intent for the key has been saved.
+    /// Whether it has an intent for the key.
+    pub fn locks(&self, key: Id) -> bool {
+        self.place(key).is_some()
+    }
+
+    /// Whether that has been saved.
     pub fn has_locked(&self, key: Id) -> bool {
-        self.place(key).is_some() && !self.pending.contains(&key)
+        self.locks(key) && !self.pending.contains(&key)
     }
 
     fn place(&self, key: Id) -> Option<usize> {

@@ -27,38 +27,65 @@ struct Silence {
     has_failed: bool,
 }
 
+/// Each group's silences, by need.
 #[derive(Default)]
-pub(super) struct Groups(BTreeMap<(GroupId, Need), Silence>);
+pub(super) struct Groups(BTreeMap<GroupId, [Silence; 3]>);
 
-/// A step that waits for a group.
-struct Waiting<'a> {
-    handle: &'a Handle,
+/// A step that waits for a group. It must be ended or left.
+pub(super) struct Waiting {
     need: (GroupId, Need),
     began: Micros,
-    /// Whether the group has answered, once the step has ended.
-    is_met: Option<bool>,
 }
 
-impl Waiting<'_> {
-    fn end(mut self, error: Option<ErrorKind>) {
-        use ErrorKind::{Overloaded, Timeout, Unavailable};
-        self.is_met = Some(!matches!(error, Some(Timeout | Unavailable | Overloaded)));
+impl Waiting {
+    /// It ends once the group of `key` has met `need`.
+    pub(super) fn begin(handle: &Handle, (key, need): (Id, Need)) -> Self {
+        let (group, began) = (handle.group_of(&key), handle.now().steady);
+        handle.with(|it| {
+            let silence = &mut it.groups.0.entry(group).or_default()[need as usize];
+            silence.waiting += 1;
+            silence.since.get_or_insert(began);
+        });
+        Self { need: (group, need), began }
     }
-}
 
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        let now = self.handle.now().steady;
-        self.handle.with(|it| {
-            let own = it.groups.0.entry(self.need).or_default();
+    pub(super) fn end(self, handle: &Handle, error: Option<&Error>) {
+        use ErrorKind::{Overloaded, Timeout, Unavailable};
+        let is_met = !matches!(error.map(Error::kind), Some(Timeout | Unavailable | Overloaded));
+        self.close(handle, Some(is_met));
+    }
+
+    pub(super) fn leave(self, handle: &Handle) {
+        self.close(handle, None);
+    }
+
+    fn close(self, handle: &Handle, is_met: Option<bool>) {
+        let ((group, need), now) = (self.need, handle.now().steady);
+        handle.with(|it| {
+            let silences = it.groups.0.get_mut(&group).expect("it has begun");
+            let own = &mut silences[need as usize];
             own.waiting -= 1;
-            own.has_failed |= self.is_met.is_some() || now - self.began > it.pace.least_patience;
+            own.has_failed |= is_met.is_some() || now - self.began > it.pace.least_patience;
             own.since.take_if(|_| own.waiting == 0 && !own.has_failed);
-            let met = it.groups.0.range_mut((self.need.0, Need::Reads)..=self.need);
-            for (_, silence) in met.filter(|_| self.is_met == Some(true)) {
+            for silence in silences[..=need as usize].iter_mut().filter(|_| is_met == Some(true)) {
                 (silence.since, silence.has_failed) = ((silence.waiting > 0).then_some(now), false);
             }
         });
+    }
+}
+
+/// Leaves a wait that has not ended.
+struct Guard<'a>(&'a Handle, Option<Waiting>);
+
+impl Guard<'_> {
+    fn end(mut self, error: Option<&Error>) {
+        self.1.take().into_iter().for_each(|waiting| waiting.end(self.0, error));
+    }
+}
+
+impl Drop for Guard<'_> {
+    fn drop(&mut self) {
+        self.1.take().into_iter().for_each(|waiting| waiting.leave(self.0));
     }
 }
 
@@ -68,14 +95,8 @@ pub(super) fn expect<T>(
     (key, need): (Id, Need),
     step: impl Future<Output = Result<T, Error>>,
 ) -> impl Future<Output = Result<T, Error>> {
-    let (need, began) = ((handle.group_of(&key), need), handle.now().steady);
-    handle.with(|it| {
-        let silence = it.groups.0.entry(need).or_default();
-        silence.waiting += 1;
-        silence.since.get_or_insert(began);
-    });
-    let waiting = Waiting { handle, need, began, is_met: None };
-    step.inspect(|result| waiting.end(result.as_ref().err().map(Error::kind)))
+    let guard = Guard(handle, Some(Waiting::begin(handle, (key, need))));
+    step.inspect(|result| guard.end(result.as_ref().err()))
 }
 
 /// Whether one of several groups has met no task's `need` for `longest`, although it was asked.
@@ -83,8 +104,9 @@ pub(super) fn is_silent(handle: &Handle, (group, need): (GroupId, Need), longest
     let is_long = |since| handle.now().steady > since + longest;
     handle.groups() > 1
         && handle.with(|it| {
-            let mut needs = it.groups.0.range((group, Need::Reads)..=(group, need));
-            needs.any(|(_, silence)| silence.since.is_some_and(is_long))
+            let mut needs =
+                it.groups.0.get(&group).into_iter().flat_map(|all| &all[..=need as usize]);
+            needs.any(|silence| silence.since.is_some_and(is_long))
         })
 }
 

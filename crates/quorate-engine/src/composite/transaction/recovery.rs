@@ -1,6 +1,9 @@
 //! Ends attempts: their owners' cleanup, sweeps for those that were left, and `resolve`.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::rc::Rc;
 
 use futures_channel::oneshot;
 use futures_util::future::{Either, join, join_all, select, try_join};
@@ -10,8 +13,10 @@ use super::sharing::by_deadline;
 use super::status::{self, Edit, Saved};
 use super::upgrade;
 use super::waiting::LONGEST_PATIENCE;
-use crate::client::{Cause, Decision, Found, Growth, Operation, Write};
-use crate::composite::executor::{Handle, Started};
+use crate::client::{Cause, Decision, Found, Growth, Operation, Turn, Write};
+use crate::composite::calls::Ended;
+use crate::composite::column::{Column, Countdown};
+use crate::composite::executor::Handle;
 use crate::error::{Error, Reason};
 use crate::transactions::cleanup::{Cleanup, CleanupStep, Unlocking};
 use crate::transactions::plaintext::Plaintext;
@@ -53,13 +58,21 @@ pub(super) fn rewrite(
 ) -> Write {
     let wall = handle.now().wall;
     let write = Write::new(move |turn| {
-        let Found::Plaintext(found) = turn.found else { return otherwise.clone() };
-        let new = Plaintext::decode(found, turn.origin).and_then(|old| {
-            Some(Plaintext { body: Body::Plain(replace(&old.body, turn.origin)?), ..old })
-        });
-        new.map_or_else(|| otherwise.clone(), |new| housekeeping(&new, turn.parent.ballot, wall))
+        rewritten(turn, wall, |body| replace(&body, turn.origin))
+            .unwrap_or_else(|| otherwise.clone())
     });
     Write { takes_rubbish: true, ..write }
+}
+
+fn rewritten(
+    turn: &Turn,
+    wall: Micros,
+    replace: impl FnOnce(Body) -> Option<Version>,
+) -> Option<Decision> {
+    let Found::Plaintext(found) = turn.found else { return None };
+    let Plaintext { space, name, body } = Plaintext::decode(found, turn.origin)?;
+    let new = Plaintext { space, name, body: Body::Plain(replace(body)?) };
+    Some(housekeeping(&new, turn.parent.ballot, wall))
 }
 
 /// Starts a write that ends earlier work. It keeps no turn, and goes before new work.
@@ -88,11 +101,47 @@ async fn save_at(
     handle.start(key, write).await.map(drop)
 }
 
-/// Starts to tidy a key or to roll it back. Its result has a ballot if a write was needed.
-fn unlock(handle: &Handle, (key, above): (Id, Ballot), unlocking: Unlocking) -> Started {
-    let otherwise = if unlocking.has_committed { Decision::Keep } else { Decision::Repeat };
-    let write = rewrite(handle, move |body, _| unlocking.replacement(body).cloned(), otherwise);
-    handle.start(key, finishing(Write { above, ..write }))
+/// The writes that tidy an attempt's keys, or roll them back.
+struct Unlocks {
+    unlocking: Unlocking,
+    wall: Micros,
+    round: RefCell<Countdown<Error>>,
+    saved: RefCell<Vec<(Id, Ballot)>>,
+}
+
+impl Column for Unlocks {
+    fn decide(self: Rc<Self>, _: Id, turn: &Turn) -> Decision {
+        let unlocking = self.unlocking;
+        let otherwise = if unlocking.has_committed { Decision::Keep } else { Decision::Repeat };
+        rewritten(turn, self.wall, |body| unlocking.replacement(&body).cloned())
+            .unwrap_or(otherwise)
+    }
+
+    fn end(self: Rc<Self>, key: Id, ended: Ended) {
+        // With no write, a chosen one has already replaced the committed intent.
+        let tidied = self.unlocking.has_committed.then_some(Ballot::MAX);
+        let saved = ended.map(|saved| saved.ballot.or(tidied).unwrap_or_default());
+        let saved = saved.map(|ballot| self.saved.borrow_mut().push((key, ballot)));
+        self.round.borrow_mut().finish(saved.map_err(Error::from));
+    }
+}
+
+/// Unlocks keys by writes `above` a ballot. Gives each with the ballot below which no intent can be saved there.
+async fn unlock(
+    handle: &Handle,
+    (keys, above): (impl Iterator<Item = Id>, Ballot),
+    unlocking: Unlocking,
+) -> Result<Vec<(Id, Ballot)>, Error> {
+    let saved = Vec::with_capacity(keys.size_hint().1.unwrap_or(0)).into();
+    let (wall, round) = (handle.now().wall, Countdown::new().into());
+    let column = Rc::new(Unlocks { unlocking, wall, round, saved });
+    for key in keys {
+        let write = finishing(Write { above, takes_rubbish: true, ..Write::hosted() });
+        handle.start_in(column.clone(), (key, write), false);
+        column.round.borrow_mut().add();
+    }
+    poll_fn(|context| column.round.borrow_mut().poll(context)).await?;
+    Ok(column.saved.take())
 }
 
 /// Runs a cleanup. The entry's removal is left to the client's next write of the record.
@@ -113,14 +162,10 @@ pub(super) async fn clean_up(
             }
             CleanupStep::Unlock(keys, above) => {
                 let unlocking = cleanup.unlocking().expect("it is decided");
-                let write = |&key| (key, unlock(handle, (key, above), unlocking));
-                let is_left = |key: &&Id| heirs.binary_search_by_key(*key, |heir| heir.0).is_err();
-                for (key, write) in Vec::from_iter(keys.iter().filter(is_left).map(write)) {
-                    let saved = write.await.map(|saved| saved.ballot);
-                    // With no write, a chosen one has already replaced the committed intent.
-                    let tidied = unlocking.has_committed.then_some(Ballot::MAX);
-                    cleanup.saved_key(key, saved?.or(tidied).unwrap_or_default());
-                }
+                let is_left = |key: &Id| heirs.binary_search_by_key(key, |heir| heir.0).is_err();
+                let left = keys.iter().copied().filter(is_left);
+                let saved = unlock(handle, (left, above), unlocking).await?;
+                saved.into_iter().for_each(|(key, ballot)| cleanup.saved_key(key, ballot));
                 let until = handle.now().steady + handle.with(|it| it.pace.patience(0));
                 for (key, saved) in heirs.drain(..) {
                     if matches!(
@@ -205,7 +250,8 @@ pub(super) async fn unlock_restored(handle: &Handle, key: Id, id: AttemptId) -> 
         None if status.is_lost(id.serial) => return Ok(()),
         None => !was_rolled_back(handle, id).await?,
     };
-    let unlocked = unlock(handle, (key, Ballot::ZERO), Unlocking { id, has_committed });
+    let unlocked =
+        unlock(handle, ([key].into_iter(), Ballot::ZERO), Unlocking { id, has_committed });
     unlocked.await.map(drop).map_err(Error::into_not_applied)
 }
 

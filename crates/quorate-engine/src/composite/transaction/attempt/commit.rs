@@ -1,51 +1,37 @@
 //! An attempt's later rounds: it locks, validates and commits. It waits for no other attempt in them.
 
-use std::cell::RefCell;
 use std::pin::pin;
 
 use futures_util::future::{Either, join_all, select};
 
-use super::gather::{Keeping, body_of};
-use super::{Halt, Key, Owner, Part, has_rivals};
-use crate::client::{Cause, Decision};
+use super::keys::Key;
+use super::{Halt, Owner, Part, has_rivals};
+use crate::client::Cause;
 use crate::composite::executor::all;
-use crate::composite::transaction::groups::{self, Need};
 use crate::composite::transaction::reading::{self, UNKNOWN_TIMES};
 use crate::composite::transaction::recovery::{receipt_stamp, resolver};
 use crate::composite::transaction::status::{self, Edit};
-use crate::composite::turn::{Event, Turn};
-use crate::envelope::Space;
-use crate::error::{Error, ErrorKind};
+use crate::error::ErrorKind;
 use crate::transactions::attempt::{Attempt, AttemptStep, Prepared};
 use crate::transactions::id::TransactionId;
-use crate::transactions::plaintext::Plaintext;
 use crate::transactions::resolve::Resolution;
 use crate::transactions::status::{AttemptId, StatusCopy};
-use crate::transactions::version::{Body, MAX_UNLOCKED, Premise, Premises};
-use crate::transactions::writes;
+use crate::transactions::version::{MAX_UNLOCKED, Premise, Premises};
 use quorate_protocol::record::Id;
 use quorate_protocol::register;
-use quorate_protocol::register::{Goal, Purpose};
-
-fn blame(key: Id) -> impl Fn(Error) -> Halt {
-    move |error| match error.into() {
-        Halt::Failed(error) => Halt::KeyFailed(key, error),
-        halt => halt,
-    }
-}
 
 impl Owner {
     /// Whether what the members were shown has held at one instant. Every key must [be idle](Key::is_idle).
     pub(super) async fn is_confirmed_without_locks(&self) -> bool {
-        let holds = async |key: &Key| {
-            let id = key.id;
-            if self.keys.0.len() == 1 && key.found().is_certain() {
-                return true;
-            }
-            let later = reading::validate(&self.handle, id).await.ok().flatten();
-            later.is_some_and(|later| key.found().premise(id).is_confirmed_by(&later))
+        if matches!(&self.keys().all[..], [only] if only.found().is_certain()) {
+            return true;
+        }
+        let premises = Vec::from_iter(self.keys().iter().map(|key| key.found().premise(key.id)));
+        let holds = async |premise: &Premise| {
+            let later = reading::validate(&self.handle, premise.key).await.ok().flatten();
+            later.is_some_and(|later| premise.is_confirmed_by(&later))
         };
-        let all_hold = async { Ok(!join_all(self.keys.iter().map(holds)).await.contains(&false)) };
+        let all_hold = async { Ok(!join_all(premises.iter().map(holds)).await.contains(&false)) };
         matches!(self.unless_stalled(pin!(all_hold)).await, Ok(true))
     }
 
@@ -55,12 +41,16 @@ impl Owner {
         id: AttemptId,
         opened: &StatusCopy,
     ) -> Result<register::Saved, Halt> {
-        let (attempt, turns) = self.plan(id, opened);
-        let (mut attempt, began) = (RefCell::new(attempt), self.handle.now().steady);
+        let (mut attempt, began) = (self.plan(id, opened), self.handle.now().steady);
         let was_unloaded = self.handle.with(|it| it.admission.is_unloaded());
-        let mut answers = self.ask(id, attempt.get_mut());
-        let mut result = self.lock_all(&attempt, turns).await;
-        let attempt = attempt.get_mut();
+        let mut answers = self.ask(id, &mut attempt);
+        let mut result = Err(Halt::Aborted);
+        if !matches!(attempt.step(), AttemptStep::Answer(_)) {
+            self.turns.keys_mut().attempt = Some(attempt);
+            result = self.unless_stalled(self.turns.lock()).await;
+            attempt = self.turns.keys_mut().attempt.take().expect("it was locking");
+        }
+        let attempt = &mut attempt;
         if result.is_ok() {
             if attempt.must_ask_again() {
                 answers = self.ask(id, attempt);
@@ -70,7 +60,7 @@ impl Owner {
         if result.is_ok() {
             result = self.validate(attempt).await;
         }
-        self.keys.0.iter_mut().for_each(|key| drop(key.take_turn()));
+        self.turns.leave_all();
         if result.is_ok() && !has_rivals(&self.handle) {
             // The next attempt's first round then goes beside this one's last.
             let (handle, taken) = (&self.handle, std::mem::take(&mut self.taken));
@@ -120,19 +110,20 @@ impl Owner {
 
     /// The prepared keys that it validates in place of locking them.
     fn spared(&self) -> Vec<Id> {
-        let room = MAX_UNLOCKED - self.keys.iter().filter(|key| !key.locks).count();
+        let keys = self.keys();
+        let room = MAX_UNLOCKED - keys.iter().filter(|key| !key.locks).count();
         // A delete must be saved even there, or it would end no unknown write.
         let stays_missing = |key: &&Key| {
             key.locks && self.why_unlockable(&key.id).is_some() && key.change.is_none()
         };
         let mut spared =
-            Vec::from_iter(self.keys.iter().filter(stays_missing).take(room).map(|key| key.id));
+            Vec::from_iter(keys.iter().filter(stays_missing).take(room).map(|key| key.id));
         // Their turns keep writers out until the validation, which a member that keeps failing does not rely on.
         let members =
             self.members.iter().filter(|it| !matches!(it.1, Part::Changed(_))).map(|it| &it.0);
         let has_failed = self.most(|it| it.failures) > 0;
         let merged = members.filter(|it| it.terms.is_divisible && !has_failed);
-        let claimed = merged.flat_map(|member| &member.claims).map(|claim| &self.keys[&claim.id]);
+        let claimed = merged.flat_map(|member| &member.claims).map(|claim| &keys[&claim.id]);
         let idle =
             Vec::from_iter(claimed.filter(|key| key.is_idle() && key.has_turn() == Some(true)));
         if idle.len() > MAX_UNLOCKED {
@@ -142,15 +133,14 @@ impl Owner {
         spared
     }
 
-    /// Also gives each key that it locks, with its turn.
-    fn plan(&mut self, id: AttemptId, opened: &StatusCopy) -> (Attempt, Vec<(Id, Option<Turn>)>) {
+    fn plan(&mut self, id: AttemptId, opened: &StatusCopy) -> Attempt {
         let (spared, mut unlocked) = (self.spared(), Vec::new());
-        let (mut locked, mut turns) =
-            (Vec::with_capacity(self.keys.0.len()), Vec::with_capacity(self.keys.0.len()));
-        for Key { id, found, change, .. } in &mut self.keys.0 {
-            let found = found.as_mut().expect("each key of a member has been found");
+        let keys = &mut self.turns.keys_mut().all;
+        let mut locked = Vec::with_capacity(keys.len());
+        for Key { id, found, change, .. } in keys {
+            let found = found.as_ref().expect("each key of a member has been found");
             let Some(prepare) =
-                found.prepare.as_mut().filter(|_| spared.binary_search(id).is_err())
+                found.prepare.as_ref().filter(|_| spared.binary_search(id).is_err())
             else {
                 unlocked.push(found.premise(*id));
                 continue;
@@ -160,77 +150,8 @@ impl Owner {
                 *id,
                 Prepared { ballot, version, is_live: found.is_live, change: change.take() },
             ));
-            turns.push((*id, prepare.turn.take()));
         }
-        (Attempt::new((id, opened), locked, unlocked, self.deadlines.own), turns)
-    }
-
-    async fn lock_all(
-        &mut self,
-        attempt: &RefCell<Attempt>,
-        turns: Vec<(Id, Option<Turn>)>,
-    ) -> Result<(), Halt> {
-        if matches!(attempt.borrow().step(), AttemptStep::Answer(_)) {
-            return Err(Halt::Aborted);
-        }
-        let lock = |(key, turn)| self.lock(attempt, &self.keys[&key], turn);
-        let saved = self.unless_stalled(pin!(all(turns.into_iter().map(lock)))).await?;
-        let is_wanted = self.members.iter().any(|(member, _)| member.terms.wants_certificates);
-        for (key, certificate) in saved {
-            attempt.borrow_mut().saved_intent(key);
-            if is_wanted {
-                self.keys[&key].certificate = Some(certificate);
-            }
-        }
-        Ok(())
-    }
-
-    /// Saves a key's intent, unless the key has changed since it was prepared.
-    async fn lock(
-        &self,
-        attempt: &RefCell<Attempt>,
-        key: &Key,
-        turn: Option<Turn>,
-    ) -> Result<(Id, register::Saved), Halt> {
-        let (handle, id, name) = (&self.handle, key.id, &key.name[..]);
-        let new_turn = || self.turn(id, Keeping::Never);
-        let (mut is_offered, mut turn) = (turn.is_some(), turn.unwrap_or_else(new_turn));
-        loop {
-            if std::mem::take(&mut is_offered) {
-                let (ballot, intent) = attempt.borrow().intent(id).ok_or(Halt::Conflict)?;
-                let intent =
-                    Plaintext { space: Space::User, name, body: Body::Intent(intent.into()) };
-                let write = writes::replacement(
-                    &intent,
-                    ballot,
-                    Goal::Update,
-                    Purpose::Effect,
-                    handle.now().wall,
-                );
-                turn.answer(Decision::Write(write));
-            }
-            let event = groups::expect(handle, (id, Need::Writes), turn.next()).await;
-            match event.map_err(blame(id))? {
-                Event::Saved(certificate) => return Ok((id, certificate)),
-                Event::Lapsed => turn = new_turn(),
-                Event::Offered(offer) => {
-                    let (mut body, found) =
-                        (body_of(name, &offer).map_err(blame(id))?, key.found());
-                    let plain = Body::Plain(found.version.clone());
-                    let first =
-                        found.prepare.as_ref().and_then(|it| it.lock.as_deref()).unwrap_or(&plain);
-                    if body == *first {
-                        body = plain;
-                    } else {
-                        self.note_rival();
-                    }
-                    let (ballot, mut attempt) = (offer.parent.ballot, attempt.borrow_mut());
-                    handle
-                        .with(|it| attempt.prepared_again(id, ballot, &body, &it.statuses.copies));
-                    is_offered = true;
-                }
-            }
-        }
+        Attempt::new((id, opened), locked, unlocked, self.deadlines.own)
     }
 
     /// Checks the attempt's premises, now that every intent is saved.
@@ -238,10 +159,11 @@ impl Owner {
         let AttemptStep::Validate(Premises { unlocked, deadline, .. }) = attempt.step() else {
             return Err(Halt::Conflict);
         };
+        let first = self.keys().all.first().map(|key| key.id);
         let (handle, clock) = (&self.handle, &mut self.deadlines.clock);
         let mut times = UNKNOWN_TIMES;
-        if let (&Some(deadline), Some(&Key { id: key, .. })) = (deadline, self.keys.0.first()) {
-            times = clock.against(handle, key, deadline).await.unwrap_or(times);
+        if let Some((deadline, key)) = deadline.zip(first) {
+            times = Box::pin(clock.against(handle, key, deadline)).await.unwrap_or(times);
             if !times.is_before(deadline) {
                 return Err(Halt::Overdue);
             }
@@ -250,7 +172,11 @@ impl Owner {
         if let Some((awaited, key)) = self.deadlines.awaited {
             loop {
                 handle.pause(awaited.saturating_sub(earlier)).await?;
-                earlier = clock.read(handle, key, handle.now()).await.map_err(blame(key))?.earlier;
+                earlier = clock
+                    .read(handle, key, handle.now())
+                    .await
+                    .map_err(Halt::blaming(key))?
+                    .earlier;
                 if earlier >= awaited {
                     break;
                 }
@@ -258,13 +184,16 @@ impl Owner {
         }
         let check = async |premise: &Premise| {
             let later = reading::validate(handle, premise.key).await;
-            let later = later.map_err(blame(premise.key))?;
+            let later = later.map_err(Halt::blaming(premise.key))?;
             match later.as_ref().is_some_and(|later| premise.is_confirmed_by(later)) {
                 true => Ok(later),
                 false => Err(Halt::Disturbed(premise.key)),
             }
         };
-        let later = self.unless_stalled(pin!(all(unlocked.iter().map(check)))).await?;
+        let mut later = Vec::new();
+        if !unlocked.is_empty() {
+            later = self.unless_stalled(Box::pin(all(unlocked.iter().map(check)))).await?;
+        }
         // An attempt that has disclosed no id leaves no receipt.
         if self.writers().any(|member| member.commitment.is_given_up()) {
             return Err(Halt::GivenUp);

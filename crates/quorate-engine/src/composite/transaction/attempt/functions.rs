@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 use smallvec::SmallVec;
 
-use super::{Key, Owner, Part};
+use super::keys::Key;
+use super::{Owner, Part};
 use crate::client::Operation;
 use crate::composite::transaction::scheduler::{Claim, Ending, Member, Shown};
 use crate::envelope::{Content, Kind};
@@ -74,15 +75,17 @@ impl Owner {
     /// Together they get half of the attempt's patience, so that one whose caller is slow does not cost
     /// them all their turns.
     pub(super) async fn run_functions(&mut self) {
-        if self.keys.iter().any(Key::is_full) {
+        let is_full = self.keys().iter().any(Key::is_full);
+        if is_full {
             Box::pin(self.check_room()).await;
         }
-        let end = self.handle.deadline.min(self.handle.now().steady + self.patience / 2);
+        let end = self.handle.deadline.min(self.handle.now().steady + self.patience() / 2);
         let room = Vec::with_capacity(self.members.len());
         for (mut member, _) in std::mem::replace(&mut self.members, room) {
             let mut watches = member.claims.iter().filter(|claim| claim.required.is_some());
-            let changed = watches.find(|claim| self.keys[&claim.id].lacks(claim));
-            if let Some(key) = changed.map(|claim| &self.keys[&claim.id]) {
+            let changed = watches.find(|claim| self.keys()[&claim.id].lacks(claim));
+            if let Some(key) = changed.map(|claim| claim.id) {
+                let key = &self.turns.keys()[&key];
                 match key.change.is_none() && key.found().is_certain() {
                     true => _ = member.caller.send(Ok(Ending::Changed)),
                     false => self.members.push((member, Part::Changed(key.id))),
@@ -110,7 +113,7 @@ impl Owner {
         member: &mut Member,
         end: Micros,
     ) -> Result<Part, Result<Ending, Error>> {
-        let shown = Vec::from_iter(member.claims.iter().map(|claim| self.keys[&claim.id].shown()));
+        let shown = Vec::from_iter(member.claims.iter().map(|it| self.keys()[&it.id].shown()));
         let function = poll_fn(|context| member.function.borrow_mut().poll(context, &shown));
         let changes = match select(function, self.handle.sleep_until(end)).await {
             Either::Left((decision, _)) => decision.map_err(|it| Err(Error::NotApplied(it)))?,
@@ -131,7 +134,7 @@ impl Owner {
         }
         for (claim, change) in &changes {
             if let Some(error) = self.shortage(&claim.id)
-                && grows(&claim.name, &self.keys[&claim.id].found().version, change)
+                && grows(&claim.name, &self.keys()[&claim.id].found().version, change)
             {
                 return Err(Err(error.clone()));
             }
@@ -143,7 +146,7 @@ impl Owner {
         }
         let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
         for (claim, change) in changes {
-            let key = &mut self.keys[&claim.id];
+            let key = &mut self.turns.keys_mut()[&claim.id];
             key.change = Some(match key.change.take() {
                 Some(earlier) => change.after(earlier),
                 None => change,
@@ -155,7 +158,7 @@ impl Owner {
     /// Whether an earlier member has given one of its keys a deadline that may have passed.
     async fn would_find_expired(&mut self, member: &Member) -> bool {
         let deadline =
-            |claim: &Claim| self.keys[&claim.id].change.as_ref()?.content.as_ref()?.deadline;
+            |claim: &Claim| self.keys()[&claim.id].change.as_ref()?.content.as_ref()?.deadline;
         let deadlines = member.claims.iter().filter_map(|claim| Some((deadline(claim)?, claim.id)));
         let Some((soonest, key)) = deadlines.min() else { return false };
         let is_live = self.cutoff(key).await.is_ok_and(|cutoff| cutoff < soonest);
@@ -167,10 +170,9 @@ impl Owner {
 
     /// Asks the client why groups were full at the prepares, which takes no round.
     async fn check_room(&mut self) {
-        let full = self.keys.iter().filter(|key| key.is_full());
-        for (group, key) in
-            BTreeMap::from_iter(full.map(|key| (self.handle.group_of(&key.id), key.id)))
-        {
+        let group = |key: &Key| key.is_full().then(|| (self.handle.group_of(&key.id), key.id));
+        let full = BTreeMap::from_iter(self.keys().iter().filter_map(group));
+        for (group, key) in full {
             let check = Operation::Admitted(Box::new(Operation::CheckRoom));
             self.shortages.extend(self.handle.start(key, check).await.err().map(|it| (group, it)));
         }
@@ -178,13 +180,13 @@ impl Owner {
 
     /// Locking a key that has no write would leave a tombstone, for which a full namespace has no room.
     pub(super) fn why_unlockable(&self, key: &Id) -> Option<&Error> {
-        let stamp = || self.keys[key].found().version.stamp;
+        let stamp = || self.keys()[key].found().version.stamp;
         self.shortage(key).filter(|_| matches!(stamp(), Stamp::Missing(_)))
     }
 
     /// The same, if more of these keys must stay unlocked than one attempt can leave so.
     fn why_too_many<'a>(&self, claims: impl Iterator<Item = &'a Claim> + Clone) -> Option<&Error> {
-        let is_locked = |it: &&Claim| self.keys[&it.id].locks;
+        let is_locked = |it: &&Claim| self.keys()[&it.id].locks;
         self.shortages.first_key_value()?;
         let error = claims.clone().filter(is_locked).find_map(|it| self.why_unlockable(&it.id))?;
         let unlocked = claims.filter(|it| !is_locked(it) || self.why_unlockable(&it.id).is_some());
@@ -194,7 +196,7 @@ impl Owner {
     /// Whether the values that a member deletes are as large as the tombstones that it may leave.
     fn frees_enough(&self, member: &Member, changes: &[(&Claim, Change)]) -> bool {
         let deleted = changes.iter().filter(|(_, change)| change.content.is_none());
-        let freed = deleted.map(|(claim, _)| size(&self.keys[&claim.id].found().version.content));
+        let freed = deleted.map(|(claim, _)| size(&self.keys()[&claim.id].found().version.content));
         let missing = member.claims.iter().filter(|it| self.why_unlockable(&it.id).is_some());
         freed.sum::<usize>() >= missing.map(|it| TOMBSTONE_BYTES + it.name.len()).sum()
     }

@@ -19,9 +19,10 @@ use quorate_protocol::register;
 const OPTIMISTIC_ATTEMPTS: u32 = 2;
 
 impl Owner {
-    fn excuse(&mut self, fault: impl Fn(&Self, &Member) -> Option<Halt>) {
+    /// Returns whether any member had a fault.
+    fn excuse(&mut self, fault: impl Fn(&Self, &Member) -> Option<Halt>) -> bool {
         if self.members.iter().all(|(member, _)| fault(self, member).is_none()) {
-            return;
+            return false;
         }
         for (member, part) in std::mem::take(&mut self.members) {
             match fault(self, &member) {
@@ -29,26 +30,33 @@ impl Owner {
                 None => self.members.push((member, part)),
             }
         }
+        true
     }
 
     /// Takes out the members that have a key with a fault. The others go on without those keys.
     pub(super) fn excuse_faults(&mut self) {
-        if self.keys.iter().any(|key| key.fault.is_some()) {
+        if self.keys().iter().any(|key| key.fault.is_some()) {
             self.excuse(|it, member| {
-                member.claims.iter().find_map(|claim| it.keys[&claim.id].fault.as_deref().cloned())
+                member
+                    .claims
+                    .iter()
+                    .find_map(|claim| it.keys()[&claim.id].fault.as_deref().cloned())
             });
         }
     }
 
     /// Takes out the members that have too little time left, or need a group which does not answer.
     pub(super) fn excuse_hopeless(&mut self) {
-        self.excuse(|owner, member| {
+        let were_any = self.excuse(|owner, member| {
             if owner.handle.with(|it| it.admission.is_too_late(member.term, owner.began.steady)) {
                 return Some(Halt::Failed(Cause::Locked.into()));
             }
             let mut claims = member.claims.iter().filter(|_| !member.is_patient());
             claims.find_map(|claim| owner.silent_group(claim)).map(Halt::Stalled)
         });
+        if were_any {
+            self.drop_unclaimed();
+        }
     }
 
     /// The key's group, if that does not do what the claim needs.
@@ -115,8 +123,8 @@ impl Owner {
         for (member, part) in std::mem::take(&mut self.members) {
             let ending = match (result, part) {
                 (Ok(decision), Part::Writes) => {
-                    let intents =
-                        member.locked().filter_map(|id| self.keys[&id].certificate.as_ref());
+                    let keys = self.keys();
+                    let intents = member.locked().filter_map(|id| keys[&id].certificate.as_deref());
                     let all =
                         || intents.chain(decision).map(|it| it.clone().certificate()).collect();
                     Ending::Committed(Some(
@@ -150,7 +158,7 @@ impl Owner {
             {
                 error.clone()
             }
-            Halt::TooLarge(error) if !self.is_merged => error.clone(),
+            Halt::TooLarge(error) if !self.turns.terms.is_merged => error.clone(),
             Halt::TooLarge(_) => {
                 member.cohort = Cohort::Alone;
                 return self.defer(member, false);

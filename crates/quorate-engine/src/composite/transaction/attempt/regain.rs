@@ -5,25 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
-use super::gather::Keeping;
-use super::{Halt, Key, Owner};
-use crate::composite::executor::all;
+use super::keys::{Keeping, Key, Keys};
+use super::{Halt, Owner};
 use crate::composite::transaction::scheduler::MAX_MERGED_KEYS;
-use crate::composite::turn::Turn;
 use crate::composite::{calls, held};
 use crate::transactions::version::Stamp;
 use quorate_protocol::record::Id;
 
 impl Key {
-    /// Whether it has its turn, if it has been prepared.
-    pub(super) fn has_turn(&self) -> Option<bool> {
-        Some(self.found.as_ref()?.prepare.as_ref()?.turn.is_some())
-    }
-
-    pub(super) fn take_turn(&mut self) -> Option<Turn> {
-        self.found.as_mut()?.prepare.as_mut()?.turn.take()
-    }
-
     fn bytes(&self) -> usize {
         self.found().version.content.as_ref().map_or(0, |content| content.bytes.len())
     }
@@ -33,30 +22,29 @@ impl Owner {
     /// Prepares all of its keys again if they fit the window together, and otherwise the busy ones.
     pub(super) async fn regain_turns(&mut self, busy: BTreeSet<Id>) -> Result<(), Halt> {
         let chosen = self.choose(busy);
-        if chosen.keys().all(|id| self.keys[id].has_turn() == Some(true)) {
+        if chosen.keys().all(|id| self.keys()[id].has_turn() == Some(true)) {
             return Ok(());
         }
-        self.held.clear();
-        for key in &mut self.keys.0 {
-            key.found.take_if(|_| chosen.contains_key(&key.id));
-            // Rivals that kept turns of one ballot while they asked at another would wait for each other.
-            key.take_turn();
-            let Some(found) = &key.found else { continue };
-            self.held.add(&found.version, self.handle.now().wall).map_err(Halt::TooLarge)?;
+        {
+            let Keys { all, held, .. } = &mut *self.turns.keys_mut();
+            held.clear();
+            for key in all {
+                key.found.take_if(|_| chosen.contains_key(&key.id));
+                // Rivals that kept turns of one ballot while they asked at another would wait for each other.
+                key.leave(&self.handle);
+                let Some(found) = &key.found else { continue };
+                held.add(&found.version, self.handle.now().wall).map_err(Halt::TooLarge)?;
+            }
         }
-        let steps = chosen.iter().map(|(id, &keeping)| self.find(&self.keys[id], keeping));
-        let found = self.unless_stalled(pin!(all(steps))).await?;
-        for (id, found) in chosen.into_keys().zip(found) {
-            self.keys[&id].take_in(found);
-        }
-        Ok(())
+        let places = chosen.iter().map(|(id, &keeping)| (self.keys().place(id), keeping));
+        self.unless_stalled(pin!(self.turns.find(places))).await
     }
 
     /// The prepared keys that have changed since a member's first attempt.
     pub(super) fn busy_keys(&mut self) -> BTreeSet<Id> {
-        let mut busy = BTreeSet::new();
+        let (mut busy, keys) = (BTreeSet::new(), self.turns.keys());
         for claim in self.members.iter_mut().flat_map(|(member, _)| &mut member.claims) {
-            let found = self.keys[&claim.id].found.as_ref().filter(|it| it.prepare.is_some());
+            let found = keys[&claim.id].found.as_ref().filter(|it| it.prepare.is_some());
             let Some(stamp) = found.map(|found| found.version.stamp) else { continue };
             match (*claim.first_found.get_or_insert(stamp), stamp) {
                 (Stamp::Missing(_), Stamp::Missing(_)) => {}
@@ -67,8 +55,9 @@ impl Owner {
     }
 
     fn choose(&self, busy: BTreeSet<Id>) -> BTreeMap<Id, Keeping> {
+        let keys = self.keys();
         let prepared =
-            || self.keys.iter().filter(|key| key.has_turn().is_some()).map(|key| (&key.id, key));
+            || keys.iter().filter(|key| key.has_turn().is_some()).map(|key| (&key.id, key));
         let mut counts = BTreeMap::<_, usize>::new();
         prepared().for_each(|(id, _)| *counts.entry(self.handle.group_of(id)).or_default() += 1);
         let has_room = |id| !self.handle.is_congested(id, counts[&self.handle.group_of(id)]);
@@ -77,7 +66,7 @@ impl Owner {
             && prepared().all(|(id, _)| has_room(id));
         let mut bytes = 0;
         let busy = busy.into_iter().take_while(|id| {
-            bytes += self.keys[id].bytes();
+            bytes += keys[id].bytes();
             bytes <= calls::BYTES
         });
         let others = prepared().filter(|_| all_fit).map(|(id, _)| (*id, Keeping::Together));

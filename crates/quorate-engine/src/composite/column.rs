@@ -1,0 +1,61 @@
+//! Writes of several keys that one task starts together. The client calls their functions and reports their ends
+//! in place, and the task is woken once for them all.
+
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use super::calls::Ended;
+use crate::client::{Decision, Turn};
+use quorate_protocol::record::Id;
+
+/// Has the functions of such writes, and takes their results.
+pub(super) trait Column {
+    fn decide(self: Rc<Self>, key: Id, turn: &Turn) -> Decision;
+
+    fn end(self: Rc<Self>, key: Id, ended: Ended);
+}
+
+/// What a column's task waits for: all of its keys, or the first failure.
+pub(super) struct Countdown<E> {
+    unfinished: usize,
+    failure: Option<Box<E>>,
+    task: Option<Waker>,
+}
+
+impl<E> Countdown<E> {
+    pub(super) fn new() -> Self {
+        Self { unfinished: 0, failure: None, task: None }
+    }
+
+    pub(super) fn add(&mut self) {
+        self.unfinished += 1;
+    }
+
+    pub(super) fn finish(&mut self, result: Result<(), E>) {
+        match result {
+            Ok(()) => self.unfinished -= 1,
+            Err(failure) => _ = self.failure.get_or_insert_with(|| failure.into()),
+        }
+        if self.unfinished == 0 || self.has_failed() {
+            self.wake();
+        }
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub(super) fn wake(&mut self) {
+        self.task.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub(super) fn poll(&mut self, context: &Context) -> Poll<Result<(), E>> {
+        if let Some(failure) = self.failure.take() {
+            return Poll::Ready(Err(*failure));
+        } else if self.unfinished == 0 {
+            return Poll::Ready(Ok(()));
+        }
+        self.task.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+        Poll::Pending
+    }
+}
