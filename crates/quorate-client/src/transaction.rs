@@ -1,20 +1,22 @@
 //! The calls that span several keys. The core has their logic, and the client's thread runs it.
 
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, TryFutureExt};
-use quorate_engine::composite::{self, Commitment, Committed, Spawned, Spawner, Transaction};
+use quorate_engine::composite::{
+    self, Commitment, Committed, Spawned, Spawner, Transaction, on_copies,
+};
 use quorate_engine::envelope::Content;
 use quorate_engine::transactions::id::TransactionId;
 use quorate_protocol::credential::Role;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::lists::check_head;
-use crate::{Client, Error, History, Id, Pager, Reason, Version};
+use crate::{Client, Error, Id, Pager, Reason, Version};
 
 /// A key that a transaction names in advance, for [`Client::transact_declared`].
 pub type Declared = composite::Declared<Version>;
@@ -22,18 +24,17 @@ pub type Declared = composite::Declared<Version>;
 /// A call on several keys that is already under way. Await it under any runtime, or call
 /// [`Running::wait`]. Dropping it discards the result and nothing else.
 #[must_use = "only the result says whether the operation took effect"]
-pub struct Running<T>(BoxFuture<'static, Result<T, Error>>, Option<Arc<Mutex<Commitment>>>);
+pub struct Running<T>(BoxFuture<'static, Result<T, Error>>, Option<Commitment>);
 
 impl<T> Running<T> {
     pub(crate) fn new(call: impl Future<Output = Result<T, Error>> + Send + 'static) -> Self {
         Self(call.boxed(), None)
     }
 
-    /// A call that is given up through the commitment of its current step.
-    pub(crate) fn revocable(
-        call: impl Future<Output = Result<T, Error>> + Send + 'static,
-        commitment: Arc<Mutex<Commitment>>,
-    ) -> Self {
+    pub(crate) fn revocable((call, commitment): (Spawned<T>, Commitment)) -> Self
+    where
+        T: Send + 'static,
+    {
         Self(call.boxed(), Some(commitment))
     }
 
@@ -41,7 +42,7 @@ impl<T> Running<T> {
     /// it is not applied, or has the id to resolve. Any other call, and a transaction whose result
     /// is already on the way, is given back.
     pub fn give_up(self) -> Result<Error, Self> {
-        self.1.as_ref().and_then(|it| it.lock().expect("never poisoned").give_up()).ok_or(self)
+        self.1.as_ref().and_then(Commitment::give_up).ok_or(self)
     }
 
     /// Blocks this thread until the call ends.
@@ -135,7 +136,7 @@ impl Client {
     ) -> Running<Option<Committed<T>>> {
         let running =
             Pager::new(self).transact((bytes, None), keys, move |_, contents, _, _, _| {
-                let (before, value) = (contents.to_vec(), function(contents));
+                let (before, value) = (contents.to_vec(), on_copies(contents, &mut function));
                 let held = || before.iter().flatten().map(Content::borrowed);
                 let mut new = contents.iter().flatten().map(Content::borrowed);
                 let checked = new.try_for_each(|new| check_head(Some(new), held()));
@@ -164,50 +165,35 @@ impl Client {
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
-        let (call, commitment) = self.transact_or_withdraw(
-            self.spawner().clone().holding_at_most(bytes),
-            keys,
-            |_| false,
-            move |context, contents, annotations, marks, _| {
-                let before = (contents.to_vec(), annotations.to_vec());
-                let value = ready!(function(context, contents, annotations, marks));
-                let checked = contents.iter().zip(&before.0).try_for_each(|(new, old)| {
-                    check_head(
-                        new.as_ref().map(Content::borrowed),
-                        old.as_ref().map(Content::borrowed),
-                    )
-                });
-                if checked.is_err() {
-                    contents.clone_from_slice(&before.0);
-                    annotations.clone_from_slice(&before.1);
-                    marks.fill(false);
-                }
-                Poll::Ready(checked.map(|()| value))
-            },
-        );
-        Running::revocable(call, Mutex::new(commitment).into()).or_refusal()
+        let function = move |context: &mut Context,
+                             contents: &mut [Option<Content<Bytes>>],
+                             annotations: &mut [Vec<u8>],
+                             marks: &mut [bool],
+                             _: &mut [_]| {
+            let before = (contents.to_vec(), annotations.to_vec());
+            let value = ready!(on_copies(contents, |it| function(context, it, annotations, marks)));
+            let checked = contents.iter().zip(&before.0).try_for_each(|(new, old)| {
+                check_head(new.as_ref().map(Content::borrowed), old.as_ref().map(Content::borrowed))
+            });
+            if checked.is_err() {
+                contents.clone_from_slice(&before.0);
+                annotations.clone_from_slice(&before.1);
+                marks.fill(false);
+            }
+            Poll::Ready(checked.map(|()| value))
+        };
+        let (deadline, keys) = (self.deadline(), Arc::<[_]>::from(keys));
+        let call =
+            self.transactor(bytes).try_transactions(deadline, &keys.clone(), async move |it| {
+                it.transact((deadline, false), keys, (function, |_| false)).await
+            });
+        Running::revocable(call).or_refusal()
     }
 
-    pub(crate) fn transact_or_withdraw<T: Send + 'static>(
-        &self,
-        spawner: Spawner,
-        keys: Vec<Declared>,
-        withdraws: fn(&T) -> bool,
-        function: impl FnMut(
-            &mut Context,
-            &mut [Option<Content>],
-            &mut [Vec<u8>],
-            &mut [bool],
-            &mut [History],
-        ) -> Poll<T>
-        + Send
-        + 'static,
-    ) -> (Spawned<Option<Committed<T>>>, Commitment) {
-        let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
-            composite::Declared { name, may_write, required: required.map(|version| version.0) }
-        });
-        let spawner = spawner.certified(self.is_certified).expecting(self.expected);
-        spawner.transact_or_withdraw(self.deadline(), keys.collect(), (function, withdraws))
+    /// What starts its declared transactions, whose keys may hold so many `bytes`.
+    pub(crate) fn transactor(&self, bytes: usize) -> Spawner {
+        let spawner = self.spawner().clone().holding_at_most(bytes);
+        spawner.certified(self.is_certified).expecting(self.expected)
     }
 
     /// Reads keys as they all were at one instant. A reader's credential is enough.

@@ -54,3 +54,10 @@ pub struct Versioned {
     /// An absent key has a version too.
     pub version: Version,
 }
+
+#[doc(hidden)]
+impl From<Version> for quorate_protocol::record::Version {
+    fn from(version: Version) -> Self {
+        version.0
+    }
+}

@@ -6,8 +6,8 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use quorate_client::{Content, Declared, Pager, TransactionId};
-use quorate_commands::Pages;
+use quorate_client::{Declared, Pager, TransactionId};
+use quorate_commands::{Pages, Value};
 use tokio::time::Instant;
 
 use crate::budget::Reservation;
@@ -172,11 +172,10 @@ async fn are_absent(
     resources: &Resources,
     deadline: Instant,
 ) -> Result<bool, Failure> {
-    let look = |_: &mut Context,
-                contents: &mut [Option<Content>],
-                _: &mut [_],
-                _: &mut [_],
-                _: &mut [_]| { Poll::Ready(contents.iter().all(Option::is_none)) };
+    let look =
+        |_: &mut Context, contents: &mut [Option<Value>], _: &mut [_], _: &mut [_], _: &mut [_]| {
+            Poll::Ready(contents.iter().all(Option::is_none))
+        };
     let (pager, keys) =
         (Pager::new(&resources.client_until(deadline)), (sources.into(), transaction.max_held()));
     let seen =

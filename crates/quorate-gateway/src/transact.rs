@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, TryFutureExt};
-use quorate_client::{Content, Declared, Error, History, Pager, Reason, TransactionId};
+use quorate_client::{Declared, Error, History, Pager, Reason, TransactionId};
+use quorate_commands::Value;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::budget::{Charge, NO_MEMORY, Purpose};
@@ -126,7 +127,7 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     latest: Instant,
     mut function: impl FnMut(
         &mut Context,
-        &mut [Option<Content>],
+        &mut [Option<Value>],
         &mut [Vec<u8>],
         &mut [bool],
         &mut [History],
@@ -138,7 +139,7 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     let reply = Arc::<Mutex<Option<T>>>::default();
     let (own, guest, room) = (reply.clone(), judge.guest(), resources.room.clone());
     let run = move |context: &mut Context,
-                    contents: &mut [Option<Content>],
+                    contents: &mut [Option<Value>],
                     annotations: &mut [_],
                     written: &mut [_],
                     histories: &mut [_]| {

@@ -8,14 +8,12 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use quorate_client::{
-    Content, Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE, Version,
-};
-use quorate_commands::{Effect, Gather, Pages};
+use quorate_client::{Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
+use quorate_commands::{Effect, Gather, Pages, Value};
 
 pub(crate) use self::carried::Mark;
 pub(crate) use self::packed::Packed;
-use crate::action::{Action, Cell, convert};
+use crate::action::{Action, Cell};
 use crate::effort::{Allows, Effort};
 use crate::judge::Judge;
 use crate::order::{Cutoffs, Reach, Received};
@@ -388,7 +386,7 @@ impl Transaction {
     /// are `written`. It halts unless the size of the reply `fits`, and it is quick and need not wait for the time.
     pub(crate) fn run(
         &self,
-        contents: &mut [Option<Content>],
+        contents: &mut [Option<Value>],
         annotations: &mut [Vec<u8>],
         (written, pages): (&mut [bool], &Pages),
         mut fits: impl FnMut(usize) -> bool,
@@ -398,9 +396,8 @@ impl Transaction {
             return Err(Halt::Superseded);
         }
         let times = self.reading.as_ref().map(Reading::now);
-        let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
         let mut cells = Vec::from_iter(
-            values.iter().map(|value| Cell::new(value.clone(), times).with_pages(pages)),
+            contents.iter().map(|value| Cell::new(value.clone(), times).with_pages(pages)),
         );
         let mut prelude = self.run_carried(&mut cells);
         let carried: usize = prelude.replies.iter().map(Reply::size).sum();
@@ -427,11 +424,7 @@ impl Transaction {
                     self.leave_cutoff(&mut annotations[place], (reach, is_blind[place]));
                 }
             }
-            values = cells.drain(..).map(Cell::into_value).collect();
-        }
-        drop(cells);
-        for (content, value) in contents.iter_mut().zip(values) {
-            *content = value.map(convert);
+            contents.iter_mut().zip(cells).for_each(|(it, cell)| *it = cell.into_value());
         }
         Ok(outcome?.unwrap_or_else(|cause| Failure::own_fault(&cause).into_reply()))
     }

@@ -42,14 +42,14 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt, future};
-use quorate_commands::{Cell, Effect, Pages, convert};
+use quorate_commands::{Cell, Effect, Pages, Value};
 pub use quorate_commands::{Data, Reply, Unstorable};
 
 pub(crate) use self::combiner::Combiner;
 pub use self::kinds::{Hash, List, Set, SortedSet};
 use self::replies::FromReply;
 pub(crate) use self::replies::reason_of;
-use crate::{Client, Content, Declared, Error, Pager, Reason, Running, Transaction};
+use crate::{Client, Declared, Error, Pager, Reason, Running, Transaction};
 
 /// A command on one key or several, whose result is a `T`.
 #[must_use = "a command does nothing until it is executed"]
@@ -118,17 +118,17 @@ impl Plan {
     /// Runs it on its keys' contents. Also says which of them must be written.
     fn run(
         &self,
-        contents: &mut [Option<Content>],
+        contents: &mut [Option<Value>],
         pages: &Pages,
     ) -> (Result<Reply, Reason>, Vec<bool>) {
         let mut cells = Vec::from_iter(
-            contents.iter_mut().map(|it| Cell::new(it.take().map(convert), None).with_pages(pages)),
+            contents.iter_mut().map(|it| Cell::new(it.take(), None).with_pages(pages)),
         );
         let reply = self.effect.run(&mut cells, &self.places);
         let (result, written) =
             (replies::check(reply, &cells), cells.iter().map(|it| it.is_written).collect());
         for (content, cell) in contents.iter_mut().zip(cells) {
-            *content = cell.into_value().map(convert);
+            *content = cell.into_value();
         }
         (result, written)
     }

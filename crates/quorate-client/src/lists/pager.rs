@@ -3,7 +3,9 @@
 //! Only a read, an update or a transaction that has changed nothing is followed by another. An unknown
 //! outcome ends the call, so no write is made twice.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
@@ -12,8 +14,9 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use quorate_commands::{Cell, List, Pages, Value, convert};
 use quorate_engine::client::Cause;
-use quorate_engine::composite::{Commitment, Committed, Consent, DeclaredFn, Kept, Spawned};
+use quorate_engine::composite::{Committed, Consent, DeclaredFn, Kept};
 use quorate_protocol::time::{Micros, Now};
+use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::fetch::fetch;
@@ -31,7 +34,8 @@ const MAX_READ: usize = 64 << 20;
 const MAX_HELD: usize = 256 << 20;
 const FEW: usize = 256 << 10;
 
-type Contents<'a> = &'a mut [Option<Content>];
+type Contents<'a> = &'a mut [Option<Value>];
+type Few<T> = SmallVec<[T; 8]>;
 /// A run's value unless it was put off, and whether it withdraws from its attempt.
 type Ran<T> = (Option<T>, bool);
 
@@ -129,6 +133,11 @@ impl Pager {
         self.0.client.with_timeout(Duration::from_micros(left.min(self.0.client.timeout_micros())))
     }
 
+    /// The deadline of a step that begins now.
+    fn next_deadline(&self) -> Micros {
+        self.0.deadline.min(self.0.client.deadline())
+    }
+
     /// Begins a call that may write these keys. It takes a spill that others have left, or else joins a crowd.
     fn arrive<'a>(&self, mut names: impl Iterator<Item = &'a [u8]> + Clone) {
         let Shared { client, plan, .. } = &*self.0;
@@ -212,7 +221,7 @@ impl Pager {
     }
 
     /// Notes which of these keys have held long lists.
-    fn note_holders<'a>(&self, names: impl Iterator<Item = &'a [u8]>, held: &[Option<Content>]) {
+    fn note_holders<'a>(&self, names: impl Iterator<Item = &'a [u8]>, held: &[Option<Value>]) {
         let long = names.zip(held).filter(|(_, it)| it.as_ref().and_then(List::slot_of).is_some());
         lock(&self.0.holders).extend(long.map(|(name, _)| name.to_vec()));
     }
@@ -229,11 +238,11 @@ impl Pager {
     fn finish<'a>(
         &self,
         names: impl Iterator<Item = &'a [u8]> + Clone,
-        (before, after): (&[Option<Content>], Contents<'a>),
+        (before, after): (&[Option<Value>], Contents<'a>),
         records: &mut Records,
     ) -> bool {
         let changed = names.clone().zip(before).zip(after).filter(|((_, old), new)| old != new);
-        let mut slots = Vec::from_iter(before.iter().flatten().filter_map(List::slot_of));
+        let mut slots = Few::from_iter(before.iter().flatten().filter_map(List::slot_of));
         slots.sort_unstable();
         let is_shared = |slot| slots.get(slots.partition_point(|it| *it < slot) + 1) == Some(&slot);
         let changed = changed.map(|((name, old), content)| {
@@ -241,7 +250,7 @@ impl Pager {
             let shares_slot = old_slot.is_some_and(is_shared);
             Changed { name, old_slot, shares_slot, content }
         });
-        let counts = self.finish_changes((changed.collect(), before.len()), records);
+        let counts = self.finish_changes((&mut Few::from_iter(changed), before.len()), records);
         if !counts {
             self.note_holders(names, before);
         }
@@ -250,7 +259,7 @@ impl Pager {
 
     fn finish_changes(
         &self,
-        (changed, keys): (Vec<Changed>, usize),
+        (changed, keys): (&mut [Changed], usize),
         records: &mut Records,
     ) -> bool {
         let Shared { client, pages, plan, refusal, .. } = &*self.0;
@@ -268,9 +277,9 @@ impl Pager {
     /// and run again in a [transaction](Self::transact).
     pub fn admits(&self, name: &[u8], written: Option<&Value>) -> bool {
         lock(&self.0.plan).is_update = true;
-        let mut content = written.filter(|it| it.kind == crate::Kind::List).map(Content::owned);
+        let mut content = written.filter(|it| it.kind == crate::Kind::List).cloned();
         let old_slot = content.as_ref().and_then(List::slot_of);
-        let changed = vec![Changed { name, old_slot, shares_slot: false, content: &mut content }];
+        let changed = &mut [Changed { name, old_slot, shares_slot: false, content: &mut content }];
         self.finish_changes((changed, 1), &mut Records::new())
     }
 
@@ -358,79 +367,34 @@ impl Pager {
         let names = keys.iter().filter(|key| key.may_write).map(|key| &*key.name);
         self.adopt_spills(names.clone().filter(|_| keys.len() < MAX_TRANSACTION_KEYS / 2));
         self.arrive(names);
-        let call = Arc::new(Call { keys, function: function.into(), withdraws });
-        let (mut running, commitment) = (!self.has_put_off())
-            .then(|| self.start((bytes, consent.clone()), call.clone()))
-            .unzip();
-        let commitment = Arc::new(Mutex::new(commitment.unwrap_or_default()));
-        let current = commitment.clone();
-        let task = self.0.client.spawner().clone().spawn(async move {
+        let Shared { client, replaces_update, is_divisible, .. } = &*self.0;
+        let is_divisible = is_divisible.load(Relaxed);
+        let spawner = (client.transactor(bytes).needing(consent).divisible(is_divisible))
+            .writing_at_most((replaces_update.load(Relaxed) || is_divisible).then_some(MAX_VALUE));
+        let (mut deadline, mut is_ready) = (self.next_deadline(), !self.has_put_off());
+        Running::revocable(spawner.try_transactions(deadline, &keys.clone(), async move |tries| {
+            let call = Rc::new(Call { pager: self, keys, function: function.into(), withdraws });
+            let pager = &call.pager;
             loop {
-                if let Some(running) = running {
-                    let counted = |ran: Committed<Ran<T>>| ran.try_map(|it| it.0.ok_or(())).ok();
-                    match running.await.map(|ended| ended.map(counted)) {
-                        Err(error) if self.does_without(&error) => {}
-                        Ok(Some(None)) => {}
-                        ended => return ended.map(Option::flatten),
-                    }
-                    lock(&current).reopen();
+                if !std::mem::take(&mut is_ready) {
+                    Box::pin(pager.prepare()).await?;
+                    deadline = pager.next_deadline();
                 }
-                self.prepare().await?;
-                let mut current = lock(&current);
-                // Only one of it and its caller can give up the last commitment.
-                current.give_up().ok_or(Cause::Locked)?;
-                let (next, commitment) = self.start((bytes, consent.clone()), call.clone());
-                (running, *current) = (Some(next), commitment);
+                let (records, has_priority) = {
+                    let plan = lock(&pager.0.plan);
+                    (plan.records(|_| true), plan.has_priority())
+                };
+                let (keys, function) = (call.keys_with(&records), call.clone().function(records));
+                let ended = tries.transact((deadline, has_priority), keys, (function, |it| it.1));
+                let counted = |ran: Committed<Ran<T>>| ran.try_map(|it| it.0.ok_or(())).ok();
+                match ended.await.map(|ended| ended.map(counted)) {
+                    Err(error) if pager.does_without(&error) => {}
+                    Ok(Some(None)) => {}
+                    ended => return ended.map(Option::flatten),
+                }
+                tries.reopen();
             }
-        });
-        Running::revocable(task, commitment)
-    }
-
-    /// Starts a transaction of the call's keys and the plan's records.
-    fn start<T: Send + 'static>(
-        &self,
-        (bytes, consent): (usize, Option<Consent>),
-        call: Arc<Call<impl DeclaredFn<T> + Send, T>>,
-    ) -> (Spawned<Option<Committed<Ran<T>>>>, Commitment) {
-        let (pager, client, records) =
-            (self.clone(), self.client(), lock(&self.0.plan).records(|_| true));
-        let declare =
-            |&it| Declared { name: client.lists().name(it), may_write: true, required: None };
-        let keys = call.keys.iter().cloned().chain(records.iter().map(declare)).collect();
-        let spawner = client.spawner().clone().holding_at_most(bytes).needing(consent);
-        let terms = spawner
-            .writing_at_most(
-                (self.0.replaces_update.load(Relaxed) || self.0.is_divisible.load(Relaxed))
-                    .then_some(MAX_VALUE),
-            )
-            .with_priority(lock(&self.0.plan).has_priority())
-            .divisible(self.0.is_divisible.load(Relaxed));
-        client.transact_or_withdraw(
-            terms,
-            keys,
-            |(_, withdraws)| *withdraws,
-            move |context, contents, annotations, marks, histories| {
-                let (Call { keys, function, withdraws }, count) = (&*call, call.keys.len());
-                let (own, hidden) = contents.split_at_mut(count);
-                let (annotations, marks) = (&mut annotations[..count], &mut marks[..count]);
-                let before = own.to_vec();
-                let value = ready!(lock(function)(
-                    context,
-                    own,
-                    annotations,
-                    marks,
-                    &mut histories[..count]
-                ));
-                let mut records = Records::from_iter(records.iter().copied().zip(hidden.to_vec()));
-                let names = keys.iter().map(|key| &*key.name);
-                let counts = pager.finish(names, (&before, own), &mut records);
-                if counts {
-                    hidden.iter_mut().zip(records).for_each(|(content, (_, new))| *content = new);
-                }
-                let withdraws = !counts || withdraws(&value);
-                Poll::Ready((counts.then_some(value), withdraws))
-            },
-        )
+        }))
     }
 
     /// Runs `function` on some keys of an interactive transaction. It returns its result, and which keys
@@ -450,13 +414,14 @@ impl Pager {
             let all = names.iter().cloned().chain(wanted.iter().map(name)).collect();
             let mut before = transaction.get_contents(all).await?;
             let found = Records::from_iter(wanted.into_iter().zip(before.split_off(names.len())));
+            let before = Vec::from_iter(before.into_iter().map(|it| it.map(convert)));
             let (mut after, mut records) = (before.clone(), found.clone());
             // A later step may find a list under a key that only this run has given it to.
             self.note_holders(names.iter().map(Vec::as_slice), &before);
             let (result, written) = function(&mut after);
             if self.finish(names.iter().map(Vec::as_slice), (&before, &mut after), &mut records) {
                 for ((name, content), _) in names.iter().zip(after).zip(written).filter(|it| it.1) {
-                    transaction.set_unchecked(name, content);
+                    transaction.set_unchecked(name, content.map(convert));
                 }
                 for (record, content) in records.into_iter().filter(|it| found[&it.0] != it.1) {
                     transaction.set_unchecked(name(&record), content);
@@ -478,9 +443,42 @@ impl Pager {
 
 /// What the tries of a transaction share.
 struct Call<F, T> {
+    pager: Pager,
     keys: Arc<[Declared]>,
-    function: Mutex<F>,
+    function: RefCell<F>,
     withdraws: fn(&T) -> bool,
+}
+
+impl<F: DeclaredFn<T>, T: 'static> Call<F, T> {
+    /// Its own keys, and then those of the `records`.
+    fn keys_with(&self, records: &BTreeSet<Record>) -> Arc<[Declared]> {
+        if records.is_empty() {
+            return self.keys.clone();
+        }
+        let lists = self.pager.0.client.lists();
+        let declare = |&it| Declared { name: lists.name(it), may_write: true, required: None };
+        self.keys.iter().cloned().chain(records.iter().map(declare)).collect()
+    }
+
+    /// The function of a try on those keys.
+    fn function(self: Rc<Self>, records: BTreeSet<Record>) -> impl DeclaredFn<Ran<T>> {
+        move |context, contents, annotations, marks, histories| {
+            let (Self { pager, keys, function, withdraws }, count) = (&*self, self.keys.len());
+            let (own, hidden) = contents.split_at_mut(count);
+            let (annotations, marks) = (&mut annotations[..count], &mut marks[..count]);
+            let (before, histories) = (Few::from(&*own), &mut histories[..count]);
+            let value = ready!(function.borrow_mut()(context, own, annotations, marks, histories));
+            let found = hidden.iter().map(|it| it.as_ref().map(Content::owned));
+            let mut records = Records::from_iter(records.iter().copied().zip(found));
+            let counts =
+                pager.finish(keys.iter().map(|key| &*key.name), (&before, own), &mut records);
+            if counts {
+                hidden.iter_mut().zip(records).for_each(|(it, (_, new))| *it = new.map(convert));
+            }
+            let withdraws = !counts || withdraws(&value);
+            Poll::Ready((counts.then_some(value), withdraws))
+        }
+    }
 }
 
 /// An update that may be put off.
@@ -530,7 +528,7 @@ impl<F: FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static> Update<F> {
             (usize::MAX, None),
             vec![key],
             move |_, own, notes, marks, _| {
-                let (state, found) = (&mut *lock(&self.state), own[0].take().map(convert));
+                let (state, found) = (&mut *lock(&self.state), own[0].take());
                 // Only the later time moves on, since this machine's clock alone must not expire a key.
                 let now = |(it, at): (Times, _)| Times {
                     later: it.later + Now::read().steady - at,
@@ -539,7 +537,7 @@ impl<F: FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static> Update<F> {
                 let mut cell =
                     Cell::new(found.clone(), state.times.map(now)).with_pages(self.pager.pages());
                 marks[0] = (state.function)(&mut cell, &mut notes[0]);
-                own[0] = cell.into_value().map(convert);
+                own[0] = cell.into_value();
                 Poll::Ready(found)
             },
         );

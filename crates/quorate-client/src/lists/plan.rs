@@ -5,8 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use quorate_commands::{Anchor, Edition, List, Pages};
+use quorate_commands::{Anchor, Edition, List, Pages, Value};
 use quorate_protocol::time::Now;
 
 use super::turns::{Intention, MOST_TAKEN, Turn, Wait};
@@ -34,7 +33,7 @@ pub(super) struct Changed<'a> {
     /// Whether another key of the run held a list of that slot, which this one may have taken. After a restore
     /// of its group, an anchor need not name every key that has its slot.
     pub(super) shares_slot: bool,
-    pub(super) content: &'a mut Option<Content>,
+    pub(super) content: &'a mut Option<Value>,
 }
 
 /// What one call means to do with each list.
@@ -124,7 +123,7 @@ impl Plan {
     pub(super) fn finish(
         &mut self,
         (client, pages): (&Client, &Pages),
-        (mut changed, has_slack): (Vec<Changed>, bool),
+        (changed, has_slack): (&mut [Changed], bool),
         records: &mut Records,
     ) -> Result<bool, Reason> {
         self.wait = None;
@@ -139,7 +138,7 @@ impl Plan {
             }
         }
         let (is_urgent, mut is_finished) = (bytes > URGENT, true);
-        for key in &mut changed {
+        for key in changed {
             let is_new_owner =
                 slot_of(key).is_some_and(|slot| Some(slot) != key.old_slot || key.shares_slot);
             let Some(content) = key.content.as_mut().filter(|it| it.kind == Kind::List) else {
@@ -147,7 +146,7 @@ impl Plan {
             };
             let may_spill = (content.bytes.len() > List::SHORT || List::slot_of(content).is_some())
                 && self.is_its_turn(client, key.name, bytes);
-            let open = || List::open(Bytes::copy_from_slice(&content.bytes));
+            let open = || List::open(content.bytes.clone());
             let list = (is_new_owner || may_spill).then(open).flatten();
             let Some(list) = list.filter(|list| is_new_owner || list.is_due()) else { continue };
             let is_new = !self.intentions.contains_key(key.name);
@@ -191,7 +190,7 @@ impl Plan {
                 (pages, now),
                 records,
             )? {
-                Some(list) => content.bytes = list.encode().expect("it is not empty").into(),
+                Some(list) => content.bytes = list.encode().expect("it is not empty"),
                 None => is_finished = false,
             }
         }

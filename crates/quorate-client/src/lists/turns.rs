@@ -3,9 +3,9 @@
 //! Once the head is full they wait for that call, and the key has a *crowd*. Only so many calls of a crowd
 //! run at once, since each that finds the head full has run for nothing.
 
-use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
+use foldhash::HashMap;
 use futures_channel::oneshot;
 use quorate_commands::PageId;
 use quorate_protocol::time::{Micros, Now, SECOND};

@@ -228,13 +228,13 @@ impl Client {
             let lifetime = 30 * SECOND + 4 * self.timeout_micros();
             let deadline = Some(self.times(draft).await?.later + lifetime);
             let (is_first, portion) = (number == 0, portion?);
-            let append = move |own: &mut [Option<Content>]| {
+            let append = move |own: &mut [Option<Content<Bytes>>]| {
                 let mut list = match &own[0] {
-                    Some(content) => List::open(content.bytes.clone().into())?,
+                    Some(content) => List::open(content.bytes.clone())?,
                     None => is_first.then(List::default)?,
                 };
                 list.append(&portion);
-                own[0] = Some(Content { kind: Kind::List, deadline, bytes: list.encode()?.into() });
+                own[0] = Some(Content { kind: Kind::List, deadline, bytes: list.encode()? });
                 Some(())
             };
             let (pager, keys) = (Pager::new(self), vec![writable(draft)]);

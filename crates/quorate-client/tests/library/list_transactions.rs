@@ -11,6 +11,7 @@ use quorate_client::collections::{Command, Execute, List, Reply};
 use quorate_client::{Client, Content, Declared, Error, Kind, Pager, Reason, Transaction};
 use quorate_commands::{Cell, Pages, convert, parse};
 use quorate_engine::composite::Consent;
+use quorate_engine::composite::on_copies;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -81,7 +82,7 @@ async fn declared(client: &Client, commands: &[Words], consent: bool) -> Result<
     let pages = pager.pages().clone();
     let consent: Consent = Arc::new(move |_| ready(consent).boxed());
     let running = pager.transact((usize::MAX, Some(consent)), keys, move |_, it, _, _, _| {
-        Poll::Ready(apply(&commands, it, &pages))
+        Poll::Ready(on_copies(it, |it| apply(&commands, it, &pages)))
     });
     Ok(running.await?.unwrap().value)
 }

@@ -12,6 +12,7 @@ use quorate_client::collections::{Command, Data, Execute, List, Reply};
 use quorate_client::{
     Client, Content, Declared, Entry, Kind, Loader, MAX_VALUE, Pager, Reason, Transaction,
 };
+use quorate_engine::composite::on_copies;
 
 use crate::support::{PATIENCE, TestCluster};
 
@@ -338,7 +339,8 @@ fn transactions_keep_a_head_small_although_updates_would_rest() {
             std::task::Poll::Ready(())
         };
         let (pager, keys) = (Pager::new(client), [key("k"), key("other")]);
-        let pushed = pager.transact((usize::MAX, None), keys, move |_, own, _, _, _| push(own));
+        let pushed =
+            pager.transact((usize::MAX, None), keys, move |_, own, _, _, _| on_copies(own, push));
         pushed.wait().unwrap();
         let head = client.get_content("k").wait().unwrap().unwrap().bytes;
         assert!(number < 20 || head.len() < 1200, "{} bytes at line {number}", head.len());
@@ -367,7 +369,8 @@ fn a_busy_lists_spill_is_left_to_the_next_transaction_which_runs_once() {
             std::task::Poll::Ready(())
         };
         let keys = [key("k"), key("other")];
-        Pager::new(client).transact((usize::MAX, None), keys, move |_, own, _, _, _| push(own))
+        Pager::new(client)
+            .transact((usize::MAX, None), keys, move |_, own, _, _, _| on_copies(own, &push))
     };
     // Each push fills a page, so each would run twice.
     (100..1100).step_by(20).for_each(|number| _ = push(number).wait().unwrap());

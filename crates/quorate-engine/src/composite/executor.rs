@@ -20,9 +20,9 @@ use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
 use super::call::{Answer, Call, Name};
-use super::consent::Consent;
-use super::calls::{self, Calls, Decider, Ended, Slot};
+use super::calls::{self, Calls, Decide, Decider, Ended, Slot};
 use super::column::Column;
+use super::consent::Consent;
 use super::read;
 use super::transaction::{MAX_TRANSACTION_BYTES, Transactions};
 use super::write::Writer;
@@ -158,13 +158,6 @@ impl Spawner {
     #[must_use]
     pub fn needing(self, consent: Option<Consent>) -> Self {
         Self { consent, ..self }
-    }
-
-    /// The same, whose transactions pass those that wait if they `have_priority`. That is for the few without
-    /// which the others can't go on.
-    #[must_use]
-    pub fn with_priority(self, have_priority: bool) -> Self {
-        Self { terms: Terms { has_priority: have_priority, ..self.terms }, ..self }
     }
 
     /// The same, whose transactions hear of a refusal at once if they `are_divisible`, since their callers need

@@ -7,8 +7,8 @@
 
 mod call;
 mod calls;
-mod consent;
 mod column;
+mod consent;
 mod cut;
 mod executor;
 mod held;
@@ -28,7 +28,7 @@ pub use self::position::ScanPosition;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
 pub use self::transaction::{
     Commitment, Committed, Declared, DeclaredFn, Keep, Kept, MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_KEYS, Note, PATIENCE, Provenance, Seen, Transaction,
+    MAX_TRANSACTION_KEYS, Note, PATIENCE, Provenance, Seen, Transaction, Tries, on_copies,
 };
 pub use self::update::update;
 pub use self::window::{MAX_BYTES, Window};

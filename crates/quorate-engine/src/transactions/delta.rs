@@ -112,6 +112,11 @@ fn middle_run(old: &[u8], new: &[u8]) -> Option<(usize, usize, usize)> {
         let before = common_suffix(&old[..middle], &new[..at]);
         (middle - before, at - before, before + common_prefix(&old[middle..], &new[at..]))
     };
-    let runs = unmoved.chain(memmem::find_iter(new, anchor).take(CANDIDATES)).map(run);
-    runs.max_by_key(|run| run.2).filter(|run| run.2 >= SHORTEST_RUN)
+    let mut best = unmoved.map(run).max_by_key(|run| run.2);
+    // A search costs more than all the rest, and could gain little on most of the value.
+    if best.is_none_or(|run| run.2 < old.len() - old.len() / 4) {
+        let moved = memmem::find_iter(new, anchor).take(CANDIDATES).map(run);
+        best = best.into_iter().chain(moved).max_by_key(|run| run.2);
+    }
+    best.filter(|run| run.2 >= SHORTEST_RUN)
 }

@@ -17,7 +17,7 @@ fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
         let mut world = World::new();
         let client = world.client(true, PATIENCE);
         let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
-            all[0] = Some(Content::string(vec![1]));
+            all[0] = Some(Content::string(vec![1].into()));
             Poll::Ready(())
         };
         let (_call, commitment) = client.transact_revocably(world.deadline(), declare("a"), write);
@@ -62,7 +62,7 @@ fn an_owner_that_is_still_trying_does_not_commit_what_was_resolved_as_not_applie
     let (owner, other) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
     world.hold(|_, ask| ask == Ask::Commit);
     let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
-        all[0] = Some(Content::string(vec![1]));
+        all[0] = Some(Content::string(vec![1].into()));
         Poll::Ready(())
     };
     let (_call, commitment) = owner.transact_revocably(world.deadline(), declare("a"), write);
@@ -87,14 +87,11 @@ fn a_run_that_changes_nothing_has_no_id_even_if_its_keys_share_a_deadline() {
         }
         // It is merged with the second of these.
         (0..others).for_each(|value| drop(world.set(&client, "a", (value, None))));
-        let keep = |_: &mut Context,
-                    all: &mut [Option<Content>],
-                    _: &mut [_],
-                    _: &mut [_],
-                    _: &mut [_]| {
-            assert!(all.iter().all(Option::is_some));
-            Poll::Ready(())
-        };
+        let keep =
+            |_: &mut Context, all: &mut [Option<_>], _: &mut [_], _: &mut [_], _: &mut [_]| {
+                assert!(all.iter().all(Option::is_some));
+                Poll::Ready(())
+            };
         let (_call, commitment) = client.transact_revocably(world.deadline(), declare("a b"), keep);
         world.pass(rounds * MILLISECOND);
         assert_eq!(commitment.give_up().and_then(|error| error.transaction()), None, "{rounds}");
@@ -121,7 +118,7 @@ fn callers_that_keep_giving_up_do_not_starve_one_that_waits() {
         let mut world = World::new();
         let (client, mut hurried) = (world.client(true, PATIENCE), VecDeque::new());
         let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
-            all.fill(Some(Content::string(vec![1])));
+            all.fill(Some(Content::string(vec![1].into())));
             Poll::Ready(())
         };
         let mut patient = None;

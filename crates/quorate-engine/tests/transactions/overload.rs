@@ -2,15 +2,17 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use quorate_engine::client::Cause;
 use quorate_engine::composite::PATIENCE;
+use quorate_engine::envelope::Content;
 use quorate_engine::error::Error;
 use quorate_engine::error::ErrorKind;
 use quorate_protocol::time::MILLISECOND;
 
-use crate::world::{Ask, Fate, World};
+use crate::world::{Ask, Fate, World, declare};
 
 /// Has the cluster lock or tidy only as many keys as the result allows.
 fn limit(world: &mut World) -> Rc<Cell<usize>> {
@@ -148,7 +150,14 @@ fn a_transaction_with_priority_passes_a_crowd_that_is_refused() {
     let client = world.client(true, PATIENCE);
     let pay = |payer| world.set(&client, &format!("hot a{payer} b{payer}"), (1, None));
     let last = Vec::from_iter((0..32_000).map(pay)).pop().unwrap();
-    let spill = world.set(&client.with_priority(true), "hot page", (2, None));
+    let (deadline, keys) = (world.deadline(), declare("hot page"));
+    let (spill, _) = client.try_transactions(deadline, &keys.clone(), async move |tries| {
+        let set = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
+            all.fill(Some(Content::string(vec![2].into())));
+            Poll::Ready(())
+        };
+        tries.transact((deadline, true), keys.into(), (set, |_| false)).await
+    });
     assert!(world.wait(spill).is_ok() && world.wait(last).is_err());
 }
 

@@ -98,7 +98,10 @@ fn a_member_that_withdraws_has_none_of_its_keys_locked() {
         all.fill(None);
         Poll::Ready(7)
     };
-    let (call, _) = client.transact_or_withdraw(world.deadline(), declare(KEYS), (write, |_| true));
+    let deadline = world.deadline();
+    let (call, _) = client.try_transactions(deadline, &declare(KEYS), async move |tries| {
+        tries.transact((deadline, false), declare(KEYS).into(), (write, |_| true)).await
+    });
     assert_eq!(world.wait(call).unwrap().unwrap().value, 7);
     world.pass(SECOND);
     assert!(!log.take().contains(&(id(Space::User, b"c"), Ask::Lock)));

@@ -165,15 +165,18 @@ async fn update_list(
     let pager = Pager::new(&resources.client_until(deadline));
     let pages = pager.pages().clone();
     let run = move |_: &mut Context,
-                    contents: &mut [Option<Content>],
+                    contents: &mut [Option<Content<Bytes>>],
                     annotations: &mut [Vec<u8>],
                     written: &mut [bool],
                     _: &mut [_]| {
-        let mut new =
-            Annotated { content: contents[0].clone(), annotation: annotations[0].clone() };
+        let mut new = Annotated {
+            content: contents[0].as_ref().map(Content::owned),
+            annotation: annotations[0].clone(),
+        };
         let (is_written, replies) = apply(&batch, &mut new, None, &pages);
         if is_written {
-            (contents[0], annotations[0], written[0]) = (new.content, new.annotation, true);
+            (contents[0], annotations[0], written[0]) =
+                (new.content.map(|it| it.map(Bytes::from)), new.annotation, true);
         }
         Poll::Ready(replies)
     };

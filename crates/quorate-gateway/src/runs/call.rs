@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Content, Declared, History, Pager};
-use quorate_commands::convert;
+use quorate_client::{Annotated, Declared, History, Pager};
+use quorate_commands::{Value, convert};
 use quorate_scripts::Stop;
 use tokio::time::{Instant, timeout_at};
 
@@ -229,7 +229,7 @@ async fn commit(
 /// What the client shows a function of each key, and lets it change.
 #[derive(Default)]
 struct Keys<'a> {
-    contents: &'a mut [Option<Content>],
+    contents: &'a mut [Option<Value>],
     annotations: &'a mut [Vec<u8>],
     /// Whether it counts as written.
     marks: &'a mut [bool],
@@ -238,8 +238,7 @@ struct Keys<'a> {
 
 impl Keys<'_> {
     fn shown(&self) -> Shown {
-        let values = self.contents.iter().map(|content| content.clone().map(convert)).collect();
-        Shown { values, histories: self.histories.to_vec() }
+        Shown { values: self.contents.to_vec(), histories: self.histories.to_vec() }
     }
 }
 
@@ -268,7 +267,7 @@ impl Function {
         }
         for (place, Written { value, mark, script_time }) in written {
             histories[place].script_time = script_time.or(histories[place].script_time);
-            (contents[place], marks[place]) = (value.map(convert), mark.is_written);
+            (contents[place], marks[place]) = (value, mark.is_written);
             mark.reach.into_iter().for_each(|it| transaction.raise(&mut annotations[place], it));
         }
         Ran::Done(reply, Default::default())
@@ -287,9 +286,9 @@ async fn update(
     let transaction = lock(&function).transaction.clone();
     let (own, mut queue) = (last.clone(), resources.client().queue());
     queue.rewrite_with_history(0, deadline.into(), name, move |key: &mut Annotated, history| {
-        let mut writes = [false];
+        let (mut writes, mut contents) = ([false], [key.content.take().map(convert)]);
         let keys = Keys {
-            contents: std::slice::from_mut(&mut key.content),
+            contents: &mut contents,
             annotations: std::slice::from_mut(&mut key.annotation),
             marks: &mut writes,
             histories: std::slice::from_mut(history),
@@ -302,6 +301,7 @@ async fn update(
         });
         let ran = ran.map(|ran| function.apply(ran, keys));
         *lock(&own) = ran;
+        key.content = contents[0].take().map(convert);
         writes[0]
     });
     let ended = poll_fn(|cx| {

@@ -42,7 +42,7 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
     else {
         panic!("it is no transaction")
     };
-    let (before, mut most) = ([Some(Content::string(vec![0; 100_000]))], 0);
+    let (before, mut most) = ([Some(Content::string(vec![0; 100_000].into()))], 0);
     let mut contents = before.clone();
     let sender = super::arrivals(DEFAULT_TIMEOUT, 0).sender(1, &Default::default());
     let received = sender.receive(tokio::time::Instant::now());

@@ -369,9 +369,8 @@ impl Queue for Calls {
                         if transaction.lacks_time() {
                             transaction.set_time(began);
                         }
-                        let read = |key| values.get(key).cloned().flatten().map(convert);
-                        let mut contents: Vec<Option<quorate_client::Content>> =
-                            transaction.keys().map(read).collect();
+                        let read = |key| values.get(key).cloned().flatten();
+                        let mut contents: Vec<_> = transaction.keys().map(read).collect();
                         room.saw(contents.iter().flatten().map(|it| it.bytes.len()));
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
                         let written = &mut vec![false; new.len()];
@@ -386,12 +385,7 @@ impl Queue for Calls {
                                 reply => reply.unwrap(),
                             };
                         annotations.extend(transaction.keys().cloned().zip(new));
-                        values.extend(
-                            transaction
-                                .keys()
-                                .cloned()
-                                .zip(contents.into_iter().map(|it| it.map(convert))),
-                        );
+                        values.extend(transaction.keys().cloned().zip(contents));
                         return Ok(Done::Reply(reply));
                     }
                     Operation::Call(Call::Snapshot(it), _) => {

@@ -70,7 +70,7 @@ impl Commitment {
     }
 
     /// Notes that no attempt so far can commit it.
-    pub fn reopen(&self) {
+    pub(super) fn reopen(&self) {
         self.advance(Stage::Open);
     }
 

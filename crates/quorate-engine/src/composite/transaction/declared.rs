@@ -5,25 +5,32 @@ use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use futures_util::future::select;
 use smallvec::SmallVec;
 
 use super::scheduler::{self, Claim, Decision, Ending, Function, Seniority, Shown};
 use super::{Commitment, Committed, Declared, check_names, snapshot};
-use crate::composite::executor::Handle;
+use crate::client::Cause;
+use crate::composite::executor::{Handle, Terms};
 use crate::envelope::{Content, MAX_ANNOTATION};
 use crate::error::{Error, Reason};
 use crate::transactions::seen::is_unchanged;
 use crate::transactions::version::{Change, History};
+use quorate_protocol::record::Version;
+use quorate_protocol::time::Micros;
+
+type Few<T> = SmallVec<[T; 8]>;
 
 /// Is given the keys' contents, annotations and histories, and changes them in place. It sets a key's flag to have it
 /// count as written although its content is left as it was.
 pub trait DeclaredFn<T>:
     FnMut(
         &mut Context,
-        &mut [Option<Content>],
+        &mut [Option<Content<Bytes>>],
         &mut [Vec<u8>],
         &mut [bool],
         &mut [History],
@@ -35,7 +42,7 @@ pub trait DeclaredFn<T>:
 impl<T, F> DeclaredFn<T> for F where
     F: FnMut(
             &mut Context,
-            &mut [Option<Content>],
+            &mut [Option<Content<Bytes>>],
             &mut [Vec<u8>],
             &mut [bool],
             &mut [History],
@@ -44,9 +51,20 @@ impl<T, F> DeclaredFn<T> for F where
 {
 }
 
+/// Runs a `function` that needs copies of its keys' `contents`.
+pub fn on_copies<T>(
+    contents: &mut [Option<Content<Bytes>>],
+    function: impl FnOnce(&mut [Option<Content>]) -> T,
+) -> T {
+    let mut copies = Few::from_iter(contents.iter().map(|it| it.as_ref().map(Content::owned)));
+    let value = function(&mut copies);
+    contents.iter_mut().zip(copies).for_each(|(it, new)| *it = new.map(|it| it.map(Bytes::from)));
+    value
+}
+
 /// A transaction's keys and function, and what its last run has left.
-struct Runs<T, F> {
-    keys: Vec<Declared>,
+struct Runs<V, T, F> {
+    keys: Arc<[Declared<V>]>,
     function: F,
     withdraws: fn(&T) -> bool,
     value: Option<T>,
@@ -54,12 +72,10 @@ struct Runs<T, F> {
     unfinished: Vec<Shown>,
 }
 
-impl<T, F: DeclaredFn<T>> Function for Runs<T, F> {
+impl<V, T, F: DeclaredFn<T>> Function for Runs<V, T, F> {
     fn poll(&mut self, context: &mut Context, shown: &[Shown]) -> Poll<Decision> {
-        type Few<T> = SmallVec<[T; 8]>;
         let versions = || shown.iter().map(|shown| &shown.version);
-        let mut contents =
-            Few::from_iter(versions().map(|it| it.content.as_ref().map(Content::owned)));
+        let mut contents = Few::from_iter(versions().map(|it| it.content.clone()));
         let mut annotations = Few::from_iter(versions().map(|it| it.annotation.to_vec()));
         let mut written = Few::from_elem(false, shown.len());
         let mut histories = Few::from_iter(versions().map(|it| it.history()));
@@ -78,67 +94,84 @@ impl<T, F: DeclaredFn<T>> Function for Runs<T, F> {
         let new = contents.drain(..).zip(annotations.drain(..)).zip(written).zip(histories);
         let changes =
             versions().zip(new).map(|(old, (((content, annotation), is_written), history))| {
-                let keeps_stamp = !is_written
-                    && old.content.as_ref().map(Content::borrowed)
-                        == content.as_ref().map(Content::borrowed);
+                let keeps_stamp = !is_written && old.content == content;
                 let is_same =
                     keeps_stamp && (annotation.is_empty() || annotation == old.annotation);
                 (!is_same).then(|| {
-                    Change { annotation: annotation.into(), keeps_stamp, ..content.into() }
-                        .noting(history, old)
+                    Change {
+                        content,
+                        annotation: annotation.into(),
+                        keeps_stamp,
+                        script_time: None,
+                    }
+                    .noting(history, old)
                 })
             });
         let changes = Vec::from_iter(changes);
         let is_declared =
-            changes.iter().zip(&self.keys).all(|(it, key)| key.may_write || it.is_none());
+            changes.iter().zip(&*self.keys).all(|(it, key)| key.may_write || it.is_none());
         Poll::Ready(if is_declared { Ok(Some(changes)) } else { Err(Reason::Undeclared) })
     }
 }
 
-/// A run whose value `withdraws` ends the call at once, with nothing applied and nothing validated.
-pub(super) async fn run<T: 'static>(
-    handle: Handle,
-    (keys, commitment): (Vec<Declared>, Commitment),
-    (function, withdraws): (impl DeclaredFn<T>, fn(&T) -> bool),
-) -> Result<Option<Committed<T>>, Error> {
-    check_names(keys.iter().map(|key| &key.name))?;
-    if has_twins(&keys) {
-        return Err(Error::NotApplied(Reason::Undeclared));
-    }
-    let may_write = keys.iter().any(|key| key.may_write);
-    let runs = Rc::new(RefCell::new(Runs {
-        keys,
-        function,
-        withdraws,
-        value: None,
-        unfinished: Vec::new(),
-    }));
-    let mut seniority = Seniority::default();
-    let certificates = loop {
-        let ending = if may_write {
-            let claims = runs.borrow().keys.iter().map(|key| Claim::new(&handle, key)).collect();
-            scheduler::submit(&handle, claims, runs.clone(), (seniority, commitment.clone()))
-                .await?
-        } else {
-            let keys = runs.borrow().keys.clone();
-            Box::pin(read(&handle, keys, &*runs)).await?
-        };
-        match ending {
-            Ending::Committed(certificates) => break certificates,
-            Ending::Changed => return Ok(None),
-            Ending::Withdrawn(_) if runs.borrow().value.as_ref().is_some_and(withdraws) => {
-                break None;
-            }
-            Ending::Withdrawn(kept) => seniority = kept,
-        }
-        let shown = std::mem::take(&mut runs.borrow_mut().unfinished);
-        let finish = poll_fn(|context| runs.borrow_mut().poll(context, &shown).map(drop));
-        select(pin!(finish), handle.sleep_until(handle.deadline)).await;
-    };
-    Ok(runs.borrow_mut().value.take().map(|value| Committed::new(value, certificates)))
+/// A call that makes declared transactions on its executor's thread, of which only the last may write. So its caller
+/// can give them all up at once.
+pub struct Tries {
+    pub(super) handle: Handle,
+    pub(super) commitment: Commitment,
 }
 
-fn has_twins(keys: &[Declared]) -> bool {
+impl Tries {
+    /// Lets its caller give it up, after a try that has written nothing.
+    pub fn reopen(&self) {
+        self.commitment.reopen();
+    }
+
+    /// Runs `function` on the contents of `keys`, and commits its changes. It gives `None` if a key lacks its
+    /// required version. A run whose value `withdraws` ends the try at once, with nothing applied or validated.
+    ///
+    /// A try that `has_priority` passes those that wait. That is for the few without which the others can't go on.
+    pub async fn transact<V: Copy + Into<Version> + 'static, T: 'static>(
+        &self,
+        (deadline, has_priority): (Micros, bool),
+        keys: Arc<[Declared<V>]>,
+        (function, withdraws): (impl DeclaredFn<T>, fn(&T) -> bool),
+    ) -> Result<Option<Committed<T>>, Error> {
+        check_names(keys.iter().map(|key| &key.name))?;
+        if has_twins(&keys) {
+            return Err(Error::NotApplied(Reason::Undeclared));
+        } else if self.commitment.is_given_up() {
+            return Err(Cause::Locked.into());
+        }
+        let handle = self.handle.until(deadline).on(Terms { has_priority, ..self.handle.terms });
+        let runs =
+            Runs { keys: keys.clone(), function, withdraws, value: None, unfinished: Vec::new() };
+        let (runs, mut seniority) = (Rc::new(RefCell::new(runs)), Seniority::default());
+        let certificates = loop {
+            let ending = if keys.iter().any(|key| key.may_write) {
+                let claims = keys.iter().map(|key| Claim::new(&handle, key)).collect();
+                let past = (seniority, self.commitment.clone());
+                scheduler::submit(&handle, claims, runs.clone(), past).await?
+            } else {
+                Box::pin(read(&handle, &keys, &*runs)).await?
+            };
+            match ending {
+                Ending::Committed(certificates) => break certificates,
+                Ending::Changed => return Ok(None),
+                Ending::Withdrawn(_) if runs.borrow().value.as_ref().is_some_and(withdraws) => {
+                    break None;
+                }
+                Ending::Withdrawn(kept) => seniority = kept,
+            }
+            let shown = std::mem::take(&mut runs.borrow_mut().unfinished);
+            let finish = poll_fn(|context| runs.borrow_mut().poll(context, &shown).map(drop));
+            select(pin!(finish), handle.sleep_until(handle.deadline)).await;
+        };
+        Ok(runs.borrow_mut().value.take().map(|value| Committed::new(value, certificates)))
+    }
+}
+
+fn has_twins<V>(keys: &[Declared<V>]) -> bool {
     let mut names = SmallVec::<[_; 8]>::from_iter(keys.iter().map(|key| &key.name));
     names.sort_unstable();
     names.windows(2).any(|pair| pair[0] == pair[1])
@@ -147,11 +180,11 @@ fn has_twins(keys: &[Declared]) -> bool {
 /// Runs a function that may write none of its keys on a snapshot of them.
 async fn read(
     handle: &Handle,
-    keys: Vec<Declared>,
+    keys: &[Declared<impl Copy + Into<Version>>],
     function: &RefCell<dyn Function>,
 ) -> Result<Ending, Error> {
     let (names, required): (Vec<_>, Vec<_>) =
-        keys.into_iter().map(|key| (key.name, key.required)).unzip();
+        keys.iter().map(|key| (key.name.clone(), key.required.map(Into::into))).unzip();
     let shown = snapshot::snapshot(handle, &names).await?;
     let mut versions =
         required.into_iter().zip(&shown).filter_map(|(required, it)| required.zip(it.public));

@@ -31,13 +31,14 @@ mod waiting;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 
 use futures_util::future::join_all;
 
 use self::admission::Admission;
 pub use self::commitment::Commitment;
-pub use self::declared::DeclaredFn;
+pub use self::declared::{DeclaredFn, Tries, on_copies};
 use self::groups::Groups;
 pub use self::interactive::{Kept, Transaction};
 pub use self::notes::Note;
@@ -196,7 +197,7 @@ fn check_names<'a>(names: impl ExactSizeIterator<Item = &'a Vec<u8>>) -> Result<
 }
 
 /// What [`Spawner::run_charged`] needs of a transaction that holds `values` bytes.
-fn cost(deadline: Micros, keys: &[Declared], values: usize) -> (Micros, Name, usize) {
+fn cost<V>(deadline: Micros, keys: &[Declared<V>], values: usize) -> (Micros, Name, usize) {
     let bytes = keys.iter().map(|key| key.name.len() + size_of::<Claim>()).sum::<usize>() + values;
     (deadline, keys.first().map(|key| Name::from_slice(&key.name)).unwrap_or_default(), bytes)
 }
@@ -211,7 +212,7 @@ impl Spawner {
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Spawned<Option<Committed<T>>> {
         self.transact_revocably(deadline, keys, move |_, contents, _, _, _| {
-            Poll::Ready(function(contents))
+            Poll::Ready(on_copies(contents, &mut function))
         })
         .0
     }
@@ -225,22 +226,27 @@ impl Spawner {
         keys: Vec<Declared>,
         function: impl DeclaredFn<T> + Send,
     ) -> (Spawned<Option<Committed<T>>>, Commitment) {
-        self.transact_or_withdraw(deadline, keys, (function, |_| false))
+        let keys = Arc::<[_]>::from(keys);
+        self.try_transactions(deadline, &keys.clone(), async move |tries| {
+            tries.transact((deadline, false), keys, (function, |_| false)).await
+        })
     }
 
-    /// The same, but a run whose value `withdraws` ends the call at once. Nothing of it is applied, and what it was
-    /// shown may never have held at one instant.
-    pub fn transact_or_withdraw<T: Send + 'static>(
+    /// Starts a call that may need several transactions on `keys`, or on more.
+    pub fn try_transactions<
+        V,
+        T: Send + 'static,
+        F: Future<Output = Result<T, Error>> + 'static,
+    >(
         &self,
         deadline: Micros,
-        keys: Vec<Declared>,
-        function: (impl DeclaredFn<T> + Send, fn(&T) -> bool),
-    ) -> (Spawned<Option<Committed<T>>>, Commitment) {
+        keys: &[Declared<V>],
+        call: impl FnOnce(Tries) -> F + Send + 'static,
+    ) -> (Spawned<T>, Commitment) {
         let commitment = Commitment::new(self.consent.clone());
         let own = commitment.clone();
-        let cost = cost(deadline, &keys, 0);
-        let task = |handle| declared::run(handle, (keys, own), function);
-        (self.run_charged(cost, task), commitment)
+        let task = |handle| call(Tries { handle, commitment: own });
+        (self.run_charged(cost(deadline, keys, 0), task), commitment)
     }
 
     /// Reads `names` as they all were at one instant.

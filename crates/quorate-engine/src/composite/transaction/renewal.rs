@@ -23,7 +23,10 @@ pub(in crate::composite) async fn renew(
     (name, consent): (Vec<u8>, Option<Consent>),
     mut function: impl FnMut(&Version, Option<record::Version>) -> Option<Change> + 'static,
 ) -> Result<Option<Certificate>, Error> {
-    let claims = vec![Claim::new(handle, &Declared { name, may_write: true, required: None })];
+    let claims = vec![Claim::new(
+        handle,
+        &Declared::<record::Version> { name, may_write: true, required: None },
+    )];
     let run = move |_: &mut Context, shown: &[Shown]| {
         Poll::Ready(Ok(Some(vec![function(&shown[0].version, shown[0].public)])))
     };

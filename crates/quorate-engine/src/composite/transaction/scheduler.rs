@@ -85,9 +85,15 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    pub(super) fn new(handle: &Handle, key: &Declared) -> Self {
+    pub(super) fn new(handle: &Handle, key: &Declared<impl Copy + Into<record::Version>>) -> Self {
         let (id, name) = (handle.id(Space::User, &key.name), Name::from_slice(&key.name));
-        Self { id, name, locks: key.may_write, required: key.required, first_found: None }
+        Self {
+            id,
+            name,
+            locks: key.may_write,
+            required: key.required.map(Into::into),
+            first_found: None,
+        }
     }
 
     /// Whether it requires a version that has only just been written, so that the next may be near.

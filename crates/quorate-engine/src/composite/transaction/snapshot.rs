@@ -265,7 +265,11 @@ impl Passes<'_> {
 /// Reads the keys in a transaction that locks them and changes nothing.
 async fn read_locked(handle: &Handle, keys: &[Key<'_>]) -> Result<Vec<Shown>, Error> {
     let distinct = BTreeSet::from_iter(keys.iter().map(|key| key.1));
-    let declared = |name: &[u8]| Declared { name: name.to_vec(), may_write: true, required: None };
+    let declared = |name: &[u8]| Declared::<record::Version> {
+        name: name.to_vec(),
+        may_write: true,
+        required: None,
+    };
     let claims = distinct.iter().map(|name| Claim::new(handle, &declared(name))).collect();
     let last = Rc::new(Cell::new(Vec::new()));
     let own = last.clone();
