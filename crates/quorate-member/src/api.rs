@@ -92,6 +92,16 @@ pub struct Tuning {
     pub limits: Limits,
     /// Times the steps of repair. Only the difference of two readings in one event matters.
     pub stopwatch: fn() -> Micros,
+    /// Those of the calling thread, if the system tells them.
+    pub thread_times: fn() -> Option<ThreadTimes>,
+}
+
+/// How long a thread has run, and how long it has waited for a core.
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(missing_docs)]
+pub struct ThreadTimes {
+    pub running: Micros,
+    pub waiting: Micros,
 }
 
 /// A stopwatch under which runs replay: each reading is 10 µs after the last.
@@ -111,6 +121,7 @@ impl Default for Tuning {
             max_keys: None,
             limits: Limits::default(),
             stopwatch: count_readings,
+            thread_times: || None,
         }
     }
 }

@@ -203,8 +203,15 @@ impl From<Tuning> for quorate_member::Tuning {
             max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
             value_cache_bytes: tuning.value_cache_bytes,
             stopwatch: || quorate_protocol::time::Now::read().steady,
+            thread_times,
             max_keys: memory.map(|it| memory::max_keys(it, tuning.value_cache_bytes as u64)),
             ..Self::default()
         }
     }
+}
+
+fn thread_times() -> Option<quorate_member::ThreadTimes> {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    let mut micros = text.split(' ').map(|nanos| Some(nanos.parse::<u64>().ok()? / 1000));
+    Some(quorate_member::ThreadTimes { running: micros.next()??, waiting: micros.next()?? })
 }

@@ -137,8 +137,8 @@ fn keys_in(request: &Request, body: &Body, bytes: u64) -> u64 {
 }
 
 impl Feeder {
-    pub(super) fn new(issuer: u64, settings: &Settings) -> Self {
-        let (feeds, requests, outgoing, receipted) = Default::default();
+    pub(super) fn new((issuer, serial): (u64, u64), settings: &Settings) -> Self {
+        let ((feeds, requests, receipted), outgoing) = (Default::default(), Outgoing::new(serial));
         let pace = Pace::new(settings.repair_percent, settings.least_ration);
         Self { feeds, requests, issuer, outgoing, receipted, stalled_until: 0, pace }
     }

@@ -94,6 +94,10 @@ pub struct Start {
     pub incarnations: BTreeMap<NodeId, u32>,
     /// Seeds its hash tables and batch verification, and must be secret.
     pub seed: [u8; 32],
+    /// Marks its cursors, which hold for as long as the store's feed does. So all sets of one process share it.
+    pub issuer: u64,
+    /// It is higher than that of any earlier set with the same issuer.
+    pub serial: u64,
 }
 
 /// The passes and acceptors of every namespace, for one set of slots.
@@ -120,14 +124,15 @@ pub struct Passes {
 impl Passes {
     /// It has no namespace and no session yet.
     pub fn new(start: Start) -> Self {
-        let Start { settings, cluster, node, secret, group, incarnations, seed } = start;
+        let Start { settings, cluster, node, secret, group, incarnations, seed, issuer, serial } =
+            start;
         assert!((1..=MAX_ASKED).contains(&settings.page), "a page's keys fit a request");
         let mut rng = ChaCha12Rng::from_seed(seed);
         Self {
             view: View::new(settings, cluster, (node, secret), group, incarnations, rng.random()),
             namespaces: Namespaces::default(),
             follower: Follower::new(&settings),
-            feeder: Feeder::new(rng.random(), &settings),
+            feeder: Feeder::new((issuer, serial), &settings),
             rng,
             in_flight: None,
             damaged: BTreeSet::new(),
@@ -359,6 +364,11 @@ impl Passes {
         }
         self.feeder.pace.note_clients(now, writes * CREDIT_PER_WRITE);
         self.follower.pace.note_clients(now, 0);
+    }
+
+    /// Has its own repair rest so much longer, in percent of its work, even while it has no clients.
+    pub fn set_rest(&mut self, percent: u64) {
+        self.follower.pace.rest_percent = percent;
     }
 
     /// How a namespace's pass stands.

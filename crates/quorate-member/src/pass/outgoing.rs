@@ -19,6 +19,11 @@ pub(super) struct Outgoing {
 }
 
 impl Outgoing {
+    /// No number of a set with a lower `serial` reaches its series.
+    pub(super) fn new(serial: u64) -> Self {
+        Self { first: serial << 44, ..Self::default() }
+    }
+
     /// The number that the next will have.
     pub(super) fn end(&self) -> u64 {
         self.first + self.receipts.len() as u64

@@ -28,6 +28,8 @@ pub(super) struct Pace {
     /// The last turn that spent any.
     turn: Micros,
     live_until: Micros,
+    /// What it rests beyond its share, in percent of its work. Other processes' clients are then waiting.
+    pub(super) rest_percent: u64,
     pub(super) rations: Rations,
 }
 
@@ -49,7 +51,7 @@ impl Step {
 impl Pace {
     pub(super) fn new(percent: u32, least_ration: u64) -> Self {
         let (percent, rations) = (percent.clamp(1, 100).into(), Rations::new(least_ration));
-        Self { percent, spent: 0, turn: 0, live_until: 0, rations }
+        Self { percent, spent: 0, turn: 0, live_until: 0, rest_percent: 0, rations }
     }
 
     /// Notes clients' requests, which pay for `credit` more of repair.
@@ -62,14 +64,18 @@ impl Pace {
         now < self.live_until
     }
 
+    fn paced_until(&self) -> Micros {
+        if self.rest_percent > 0 { Micros::MAX } else { self.live_until }
+    }
+
     /// The time in which the share comes to so much work.
     pub(super) fn time_for(&self, effort: Micros) -> Micros {
-        effort * 100 / self.percent
+        effort * 100 / self.percent + effort * self.rest_percent / 100
     }
 
     /// When more work may begin.
     pub(super) fn ready(&self) -> Micros {
-        self.spent.min(self.live_until)
+        self.spent.min(self.paced_until())
     }
 
     /// When a peer's ration allows more.
@@ -85,11 +91,11 @@ impl Pace {
     }
 
     pub(super) fn begin(&self, cx: Context) -> Step {
-        Step(self.has_clients(cx.now).then(|| cx.host.stopwatch()))
+        Step((cx.now < self.paced_until()).then(|| cx.host.stopwatch()))
     }
 
     pub(super) fn spend(&mut self, now: Micros, effort: Micros) {
-        if !self.has_clients(now) {
+        if now >= self.paced_until() {
             return;
         }
         if std::mem::replace(&mut self.turn, now) != now {

@@ -118,6 +118,8 @@ impl<S: Storage> Replica<S> {
     }
 
     fn new_set(&mut self, duty: Duty) -> Set {
+        self.sets.last_serial += 1;
+        let (serial, refusal) = (self.sets.last_serial, Some(Refusal::CatchingUp));
         let mut passes = Passes::new(Start {
             settings: self.tuning.passes,
             cluster: self.state.map.cluster,
@@ -128,10 +130,10 @@ impl<S: Storage> Replica<S> {
                 .chain([(duty.node, self.next.identity.number())])
                 .collect(),
             seed: self.rng.random(),
+            issuer: *self.sets.issuer.get_or_insert_with(|| self.rng.random()),
+            serial,
         });
         passes.hold_merges(true);
-        self.sets.last_serial += 1;
-        let (serial, refusal) = (self.sets.last_serial, Some(Refusal::CatchingUp));
         Set { duty, passes, serial, refusal, followed: BTreeMap::new(), followers: BTreeMap::new() }
     }
 

@@ -15,10 +15,12 @@
 //! | `restored` | When a copy of a disk may serve |
 //! | `leftovers` | The keys that it has given away |
 //! | `drops` | The orders by which the store drops dead keys |
+//! | `courtesy` | How much its repair leaves to other processes |
 //! | `report` | Its standing and its status |
 
 mod arrange;
 pub(super) mod check;
+mod courtesy;
 mod drive;
 mod drops;
 mod duties;

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use super::courtesy::Courtesy;
 use super::duties::Role;
 use super::follower::RETRY;
 use super::peers::Follower;
@@ -55,6 +56,7 @@ pub(super) struct Report {
     peak: (Micros, u64),
     /// The same for its lowest since then.
     lowest: (Micros, u64),
+    courtesy: Option<Courtesy>,
     /// How many fetched writes are in the commit in flight.
     pub(super) unlanded: u64,
     /// By namespace, the serial number of the set, and whether it is a claim's.
@@ -98,6 +100,7 @@ impl<S: Storage> Replica<S> {
             && (self.state.is_adopting() || !has_resumed || hides_a_loss);
         let is_busy = is_behind || is_adopting || !self.state.is_voting() || !self.has_copied();
         self.peers.review_at = now + if is_busy { RETRY } else { REVIEW_INTERVAL };
+        self.review_courtesy(lag);
 
         let report = &mut self.peers.report;
         report.has_caught_up |= !is_behind && self.state.is_voting();
@@ -109,6 +112,21 @@ impl<S: Storage> Replica<S> {
         if (report.is_behind, report.is_adopting) != (is_behind, is_adopting) {
             (report.is_behind, report.is_adopting) = (is_behind, is_adopting);
             self.announce();
+        }
+    }
+
+    /// A merge holds nothing back if its group lacks a vote until it ends.
+    fn review_courtesy(&mut self, lag: u64) {
+        let (now, courtesy) = (self.now.steady, &mut self.peers.report.courtesy);
+        courtesy.take_if(|_| lag < BACKLOG);
+        let times = (lag >= BACKLOG).then(self.tuning.thread_times).flatten();
+        let rest = times
+            .map_or(0, |it| courtesy.get_or_insert(Courtesy::new(now, it)).review(now, lag, it));
+        let is_copying = matches!(self.state.map.phase, Phase::Copying { .. });
+        for set in &mut self.sets.each {
+            let may_wait =
+                !set.passes.is_merging() || is_copying && set.duty.role == Role::Newcomer;
+            set.passes.set_rest(if may_wait { rest } else { 0 });
         }
     }
 

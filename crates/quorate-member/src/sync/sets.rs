@@ -69,6 +69,8 @@ pub(crate) struct Sets {
     /// The [guests](super::guests), which are not among those.
     pub(super) guests: BTreeSet<Namespace>,
     pub(super) last_serial: u64,
+    /// Marks the cursors of them all. Newcomers go on from theirs when a switch splits the set that they follow.
+    pub(super) issuer: Option<u64>,
     pub(super) drops: Drops,
     /// While the disk counts as a copy, only its group is answered.
     pub(crate) origin: Origin,

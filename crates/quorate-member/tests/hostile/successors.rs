@@ -5,14 +5,15 @@ use std::sync::Arc;
 use quorate_member::Machine;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::pass;
-use quorate_protocol::map::{Epoch, MapBody, Phase, SignedMap};
-use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::map::{Epoch, MapBody, Phase, SignedMap, SlotSet};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Cursor, Reply, Request};
 
 use crate::gains::{beside_another, install};
 use crate::group::{Group, OPERATOR, key};
-use crate::passes::{put, write};
+use crate::passes::{page, put, request, write};
 
 /// Member 3 sends this to member 0.
 fn pass_on(group: &mut Group, request: Request) {
@@ -93,4 +94,56 @@ fn a_member_with_no_leftovers_answers_an_heir_during_a_change() {
         group.send(caller, Request::Pass { request: 1, slot: slots.first().unwrap(), message });
         assert!(matches!(group.answers(caller)[..], [Reply::Pass { .. }]));
     }
+}
+
+/// A group with eight keys, whose map is about to give their slot to another. Returns the map of that switch.
+fn before_a_split() -> (Group, MapBody) {
+    let mut group = beside_another(Default::default());
+    let writer = group.writer(1);
+    for (member, key) in (0..4).flat_map(|member| (0..8).map(move |key| (member, key))) {
+        assert!(write(&mut group, &writer, member, put(key, 1)));
+    }
+    let (previous, mut next) = (group.map.layout.clone(), group.map.layout.clone());
+    next.slots[0] = 1;
+    let copying =
+        MapBody { phase: Phase::Copying { next: next.clone() }, ..group.map.draft_next() };
+    install(&mut group, copying);
+    let phase = Phase::Switching { previous, since: group.map.epoch() + 1 };
+    let switching = MapBody { phase, layout: next, ..group.map.draft_next() };
+    (group, switching)
+}
+
+/// The first page of a newcomer's listing of member 0.
+fn list_as_newcomer(group: &mut Group, from: Option<Cursor>) -> pass::Page {
+    let caller = group.call(0, key(4).public(), None);
+    group.send(caller, request(pass::Request::Open(SlotSet::from_fn(|slot| slot == 0))));
+    let namespace = group.writer(1).key_of(0).namespace;
+    let list = vec![pass::Wanted { namespace, least: Ballot::ZERO, from, receipts: None }];
+    group.send(caller, request(pass::Request::Pull { again: Vec::new(), list, entries: 100 }));
+    group.run(10 * MILLISECOND);
+    page(&mut group.answers(caller).pop().unwrap()).unwrap().clone()
+}
+
+/// Nobody serves the keys meanwhile, so that listing must not grow with the store.
+#[test]
+fn a_newcomer_lists_only_what_is_new_after_a_switch_has_split_the_old_groups_slots() {
+    let (mut group, switching) = before_a_split();
+    let tops = |page: &pass::Page| page.entries.iter().map(|it| it.tops.len()).sum::<usize>();
+    let copy = list_as_newcomer(&mut group, None);
+    assert_eq!(tops(&copy), 8);
+    let writer = group.writer(1);
+    assert!(write(&mut group, &writer, 0, put(8, 1)));
+    install(&mut group, switching);
+    let rest = list_as_newcomer(&mut group, copy.cursor);
+    assert_eq!((tops(&rest), rest.ends_listing), (1, true));
+}
+
+#[test]
+fn members_do_not_list_for_each_other_the_keys_that_they_have_given_away() {
+    let (mut group, switching) = before_a_split();
+    group.set_script(|_, _, reply| {
+        assert!(page(reply).is_none_or(|it| it.entries.is_empty()));
+        MILLISECOND
+    });
+    install(&mut group, switching);
 }

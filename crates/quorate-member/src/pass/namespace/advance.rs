@@ -498,7 +498,9 @@ impl Pass {
         let (view, watermark) = (cx.view, self.books.latest().watermark);
         let nodes =
             |members: &mut dyn Iterator<Item = usize>| members.map(|it| view.node_of(it)).collect();
-        if !self.books.is_merging() && watermark >= self.books.acceptor.minimum() {
+        if !self.has_use_for_peers(view) {
+            return Some(Cause::Suspended);
+        } else if !self.books.is_merging() && watermark >= self.books.acceptor.minimum() {
             let claims = claims(view, &self.books, &self.sources).into_iter();
             let behind: Vec<_> = nodes(&mut claims.filter(|it| it.1 < watermark).map(|it| it.0));
             let is_unclaimed = (!behind.is_empty()).then_some(Cause::Unclaimed(behind));

@@ -29,8 +29,7 @@ impl Pass {
 
     /// When a lookup is due, if enough members could answer one.
     pub(in crate::pass) fn lookup_due(&self, view: &View) -> Option<Micros> {
-        // Once the group has switched, its members' tops only serve merges.
-        let is_of_use = self.books.is_merging() || !view.has_switched();
+        let is_of_use = self.has_use_for_peers(view);
         let due = Some(self.agenda.due()).filter(|due| *due < Micros::MAX && is_of_use)?;
         self.has_basis(view, |_, it| it.condition == Condition::Voting).then_some(due)
     }

@@ -291,9 +291,15 @@ impl Pass {
         ledger.watermark.max(ledger.highest_horizon()).max(ledger.suspect_below)
     }
 
+    /// Once the group has switched, its members' tops only serve merges.
+    fn has_use_for_peers(&self, view: &View) -> bool {
+        self.books.is_merging() || !view.has_switched()
+    }
+
     pub(super) fn listing_due(&self, view: &View, member: usize) -> Option<Micros> {
         let (source, settings) = (&self.sources[member], &view.settings);
-        let due = source.session.listing_due(self.books.is_merging(), settings)?;
+        let due = source.session.listing_due(self.books.is_merging(), settings);
+        let due = due.filter(|_| self.has_use_for_peers(view))?;
         let needed_at =
             source.churns_until(settings).min(self.moved_at + settings.longest_pause / 4);
         Some(if self.books.is_merging() { due } else { due.max(source.rests_until).max(needed_at) })

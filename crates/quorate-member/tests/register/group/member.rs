@@ -331,5 +331,7 @@ fn passes(
         group: group.clone(),
         incarnations: disk.incarnations.clone(),
         seed: [(node as u32 + 16 * starts) as u8; 32],
+        issuer: (node as u32 + 16 * starts).into(),
+        serial: 0,
     })
 }
