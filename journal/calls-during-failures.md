@@ -29,12 +29,4 @@ A timeline of single payments gave these.
 - **A killed home** leaves an attempt open. The pause fits that attempt's patience of 250 ms and a few rounds, which misses the aim of 300 ms and ten round trips by about 40 ms. The origins resolve only the attempts that they have consented to.
 - **A frozen gateway** refuses the writes that reached it during the pause, since it can't tell their age. Its return delayed no other gateway's callers.
 
-## A gateway's restart
-
-A stopped gateway answers the commands that it has taken, and finishes the writes that it hosts. No outcome was unknown in the run above. Its own callers still can't connect until it is back, which took about 0.2 s, and a command that crosses the close gets no reply.
-
-| Not built | Why |
-|---|---|
-| Refusing the commands that come after the signal | Some libraries hide a pipeline's errors, or take one for the end of a scan. A close makes them raise |
-| An error for an idle connection before it closes | A caller would take it for the reply to its next command |
-| A second process on the same port | Connections that wait in the first one's queue are reset |
+[Restarting a gateway](restarting-a-gateway.md) and [changing the map under load](switching-under-load.md) have entries of their own.

@@ -60,13 +60,42 @@ echo "$balance\\n";
 fgets(STDIN);
 $client->multi()->set("balance", $balance - 25)->exec();
 """
+# Each has eight callers count until it reads a line, and prints how many answers they got.
+COUNTING_REDIS_PY = """
+import concurrent.futures, redis, threading
+client, stop = redis.Redis(unix_socket_path=PATH, OPTIONS), threading.Event()
+def count(n):
+    answers = 0
+    while not stop.is_set():
+        answers += 1
+        assert client.incr(f"redis-py{n}") == answers
+    return answers
+counts = concurrent.futures.ThreadPoolExecutor(8).map(count, range(8))
+input()
+stop.set()
+print(sum(counts))
+"""
+COUNTING_IOREDIS = """
+let stop = false;
+process.stdin.once("data", () => (stop = true));
+const count = async (_, n) => {
+  const client = new (require("ioredis"))({ path: PATH }).on("error", () => {});
+  let answers = 0;
+  while (!stop) answers = await client.incr(`ioredis${n}`);
+  return answers;
+};
+Promise.all(Array.from({ length: 8 }, count)).then((counts) => {
+  require("fs").writeSync(1, `${counts.reduce((a, b) => a + b)}`);
+  process.exit();
+});
+"""
 
 
-def settings(library: str) -> str:
+def settings(library: str, for_watch: bool = True) -> str:
     """What the manual's table says to turn retries off with, and to set for WATCH."""
     rows = (ROOT / "docs/redis-clients.md").read_text().splitlines()
     cells = next(row for row in rows if row.startswith(f"| {library}")).split("|")
-    return ", ".join(re.findall("`([^`]+)`", cells[3] + cells[4]))
+    return ", ".join(re.findall("`([^`]+)`", cells[3] + cells[4] * for_watch))
 
 
 class Gateway:
@@ -102,6 +131,17 @@ class Gateway:
         with self.lock:
             self.stop(how)
             self.start()
+
+    def restart_in_place(self) -> None:
+        """Returns once the old run has closed an idle connection, and the new one answers."""
+        with socket.socket(socket.AF_UNIX) as idle:
+            idle.connect(self.path)
+            idle.sendall(b"PING\r\n")
+            idle.recv(64)
+            self.process.send_signal(signal.SIGUSR2)
+            idle.recv(64)
+        with redis.Redis(unix_socket_path=self.path) as client:
+            client.ping()
 
     def accept(self) -> None:
         while True:
@@ -170,6 +210,36 @@ class Restarts(unittest.TestCase):
             for how in signal.SIGTERM, signal.SIGKILL:
                 with self.subTest(library, fault=how):
                     self.assertEqual(self.withdraw(command, how), b"1100")
+
+    def test_a_restart_in_place_loses_and_doubles_no_call(self) -> None:
+        """redis-py needs no retry for that. ioredis sends again what has crossed the close."""
+        recipes = [
+            ("redis-py", [sys.executable, "-c"], COUNTING_REDIS_PY),
+            ("ioredis", ["node", "-e"], COUNTING_IOREDIS),
+        ]
+        for library, command, template in recipes:
+            program = template.replace("PATH", repr(self.gateway.path))
+            program = program.replace("OPTIONS", settings(library, for_watch=False))
+            pipe = subprocess.PIPE
+            with (
+                self.subTest(library),
+                subprocess.Popen([*command, program], stdin=pipe, stdout=pipe) as callers,
+            ):
+                for _ in range(5):
+                    self.wait_for_calls(library, callers)
+                    self.gateway.restart_in_place()
+                self.wait_for_calls(library, callers)
+                answered = int(callers.communicate(b"\n", timeout=60)[0])
+                self.assertEqual((callers.returncode, answered), (0, self.counted(library)))
+
+    def counted(self, library: str) -> int:
+        return sum(int(it or 0) for it in self.other.mget(f"{library}{n}" for n in range(8)))
+
+    def wait_for_calls(self, library: str, callers: subprocess.Popen[bytes]) -> None:
+        wanted, deadline = self.counted(library) + 50, time.monotonic() + 60
+        while self.counted(library) < wanted:
+            self.assertTrue(callers.poll() is None and time.monotonic() < deadline)
+            time.sleep(0.02)
 
     def withdraw(self, command: list[str], restart: signal.Signals | None) -> object:
         """Returns the balance. With a restart, a deposit comes between the read and the write."""

@@ -4,14 +4,16 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use futures_util::future::join;
+use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::Strangers;
+use crate::alarm::Alarm;
 use crate::blocking::Lookout;
 use crate::budget::{Account, Budget};
 use crate::cache::{prefetch, prefetch_bytes};
@@ -25,6 +27,7 @@ use crate::library::Library;
 use crate::limits::{
     ALLOWANCE, ANONYMOUS_BYTES, DEADLOCK, MAX_FENCES, PATIENCE, PATIENCE_WHILE_SCARCE,
 };
+use crate::listener::Transport;
 use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::{Arrivals, Sender};
@@ -44,6 +47,8 @@ const READS_PER_TURN: usize = 8;
 const MOST_PINNED: usize = 80 << 10;
 /// How long a closing connection discards input.
 const LINGER: Duration = Duration::from_millis(250);
+/// A draining gateway closes a connection that has been idle for this long. A pool is unlikely to use that one next.
+const IDLE: Duration = Duration::from_millis(100);
 /// How often a stalled connection that holds memory looks at the clock and the budget.
 const STALL_CHECK: Duration = Duration::from_millis(250);
 
@@ -62,6 +67,8 @@ pub(crate) struct Shared<S> {
     pub(crate) listings: Arc<Listings>,
     pub(crate) lookout: Arc<Lookout>,
     pub(crate) metrics: Arc<Metrics>,
+    /// Once cancelled, each connection closes when its peer is least likely to be sending. It follows `stopping`.
+    pub(crate) draining: CancellationToken,
     /// Once cancelled, connections answer the commands that they have taken, and close.
     pub(crate) stopping: CancellationToken,
 }
@@ -76,7 +83,7 @@ pub(crate) struct Accepted {
 }
 
 pub(crate) async fn serve<S: Store>(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    mut socket: impl Transport,
     accepted: Accepted,
     sender: Arc<Sender>,
     shared: &Shared<S>,
@@ -102,17 +109,27 @@ pub(crate) async fn serve<S: Store>(
         has_more: false,
         output: Output::default(),
         stall: Stall::default(),
+        last_request: (Instant::now(), false),
     };
     connection.session.arrivals = Arc::downgrade(&shared.arrivals);
     connection.session.listings = Arc::downgrade(&shared.listings);
     connection.session.metrics = Arc::downgrade(&shared.metrics);
-    // It is polled only to learn the task's waker. The gateway's own token tells the same, and is in the cache.
-    let (mut stopping, mut is_stopping) = (pin!(sender.stopping.cancelled()), false);
-    _ = std::future::poll_fn(|cx| Poll::Ready(stopping.as_mut().poll(cx))).await;
+    // They are polled only to learn the task's waker. The gateway's own token tells the same, and is in the cache.
+    let mut ends = pin!(join(sender.stopping.cancelled(), shared.draining.cancelled()));
+    _ = std::future::poll_fn(|cx| Poll::Ready(ends.as_mut().poll(cx))).await;
+    let (mut is_stopping, mut was_idle, mut idle_alarm) = (false, false, Alarm::default());
     // The runtime's own fairness would cut a burst of results short, and its write in pieces.
     tokio::task::unconstrained(std::future::poll_fn(|cx| {
         connection.prefetch();
-        if !is_stopping && shared.stopping.is_cancelled() {
+        if !is_stopping && !sender.is_killed() && shared.draining.is_cancelled() {
+            if !shared.stopping.is_cancelled() {
+                let was_busy = !connection.pipeline.is_empty();
+                if let Poll::Ready(ended) = connection.poll(cx) {
+                    return Poll::Ready(ended);
+                }
+                ready!(connection.poll_idle(cx, was_busy, &mut idle_alarm));
+                was_idle = true;
+            }
             (is_stopping, connection.session.ended) = (true, true);
             connection.pipeline.lanes.deadlines.stop_renewing(Instant::now());
             connection.pipeline.lanes.stop_waiting(cx);
@@ -128,13 +145,16 @@ pub(crate) async fn serve<S: Store>(
     // Closing with input unread would reset the connection, and could destroy the last replies.
     let linger = async {
         socket.shutdown().await?;
+        if was_idle {
+            return Ok(());
+        }
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(drop)
     };
     tokio::time::timeout(LINGER, linger).await.unwrap_or(Ok(()))
 }
 
 struct Connection<'a, T, S: Store> {
-    socket: T,
+    socket: &'a mut T,
     id: i64,
     shared: &'a Shared<S>,
     sender: &'a Sender,
@@ -153,6 +173,8 @@ struct Connection<'a, T, S: Store> {
     output: Output,
     /// Lasts while the connection waits for its peer to log in, end a request or take a reply.
     stall: Stall,
+    /// When it came, and whether it was for the store.
+    last_request: (Instant, bool),
 }
 
 /// Why a connection took no more requests in this turn.
@@ -166,7 +188,7 @@ enum Intake {
     Ended,
 }
 
-impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
+impl<T: Transport, S: Store> Connection<'_, T, S> {
     /// What it has on the heap. Its thread has asked for the rest.
     fn prefetch(&self) {
         prefetch(self.sender);
@@ -236,6 +258,26 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             self.stall.end();
         }
         Poll::Pending
+    }
+
+    /// It is ready once it can be closed without crossing a command: just behind a reply, before the peer has looked
+    /// whether it is still open, or after a long silence. Other replies may be part of a greeting or a transaction.
+    fn poll_idle(&mut self, cx: &mut Context, was_busy: bool, alarm: &mut Alarm) -> Poll<()> {
+        let (now, (at, was_for_store)) = (Instant::now(), self.last_request);
+        let is_idle = self.pipeline.is_empty()
+            && self.output.is_sent()
+            && self.input.buffer.is_empty()
+            && self.parser.is_between_requests()
+            && !self.session.is_amid_transaction();
+        if now < at + IDLE {
+            *alarm = Alarm::default();
+            alarm.ring_by(at + IDLE);
+            alarm.has_rung(cx, now).then(|| cx.waker().wake_by_ref());
+        }
+        let is_behind_reply =
+            was_busy && was_for_store && self.session.library.looks_before_sending();
+        let may_close = is_idle && (is_behind_reply || now >= at + IDLE);
+        if may_close && !self.socket.has_unread() { Poll::Ready(()) } else { Poll::Pending }
     }
 
     /// Runs the commands and sends their replies. Returns whether any were encoded or sent.
@@ -379,6 +421,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         };
         self.pipeline.lanes.deadlines.library = self.session.library;
         let had_more = std::mem::replace(&mut self.has_more, !self.input.buffer.is_empty());
+        self.last_request = (arrival.read, plan.as_ref().is_some_and(|it| it.work.is_ok()));
         if let Some(plan) = plan {
             let request = Request {
                 size: size.max(std::mem::take(&mut self.consumed)),

@@ -62,6 +62,7 @@ mod reading;
 mod reload;
 mod resources;
 mod resp;
+mod restart;
 mod runs;
 mod scripts;
 mod security;

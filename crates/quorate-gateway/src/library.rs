@@ -56,6 +56,11 @@ impl Library {
         found.next().map_or(Self::Other, |(_, library)| library)
     }
 
+    /// Whether it finds out if a connection has been closed before it sends a command, as phpredis and most pools do.
+    pub(crate) fn looks_before_sending(self) -> bool {
+        matches!(self, Self::GoRedis | Self::RedisPy | Self::Unnamed)
+    }
+
     /// Whether the caller has not said that it can take every error, by giving a name or choosing RESP3.
     /// phpredis takes an error of `EXEC` for a failed `WATCH`, and returns `false` for an `ERR`.
     pub(crate) fn may_hide_errors(self, protocol: Protocol) -> bool {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
@@ -11,11 +11,13 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use nix::libc::{TIOCOUTQ, c_int};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy, sink};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
 use tokio::time::timeout;
+use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
 use crate::Listen;
@@ -34,8 +36,27 @@ pub(crate) type Stream = Either<TcpStream, UnixStream>;
 
 pub(crate) enum Listener {
     Tcp(TcpListener),
-    /// With its path, and the identity of the file that it made there.
-    Unix(UnixListener, PathBuf, (u64, u64)),
+    Unix(UnixListener, SocketFile),
+}
+
+/// It is removed when this is dropped, unless a newer gateway has taken the path.
+pub(crate) struct SocketFile {
+    path: PathBuf,
+    identity: Option<(u64, u64)>,
+}
+
+impl SocketFile {
+    fn at(path: &Path) -> Self {
+        Self { path: path.into(), identity: identity(path).ok() }
+    }
+}
+
+impl Drop for SocketFile {
+    fn drop(&mut self) {
+        if identity(&self.path).is_ok_and(|found| Some(found) == self.identity) {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
 }
 
 impl Listener {
@@ -65,15 +86,45 @@ impl Listener {
                 let mode = if group.is_some() { 0o660 } else { 0o600 };
                 chown(path, None, group)?;
                 fs::set_permissions(path, Permissions::from_mode(mode))?;
-                Ok(Self::Unix(socket.listen(BACKLOG)?, path.clone(), identity(path)?))
+                Ok(Self::Unix(socket.listen(BACKLOG)?, SocketFile::at(path)))
             }
         }
+    }
+
+    /// Takes up a socket that an earlier run has [left open](Self::leave_open).
+    pub(crate) fn resume(listen: &Listen, socket: OwnedFd) -> io::Result<Self> {
+        Ok(match listen {
+            Listen::Tcp(_) => Self::Tcp(TcpListener::from_std(socket.into())?),
+            Listen::Unix(path) => {
+                Self::Unix(UnixListener::from_std(socket.into())?, SocketFile::at(path))
+            }
+        })
+    }
+
+    /// Stops accepting, and lets new connections wait.
+    pub(crate) fn leave_open(self) -> io::Result<OwnedFd> {
+        match self {
+            Self::Tcp(listener) => listener.into_std().map(OwnedFd::from),
+            Self::Unix(listener, mut file) => {
+                file.identity = None;
+                listener.into_std().map(OwnedFd::from)
+            }
+        }
+    }
+
+    /// Whether a connection waits. It asks the kernel, since the runtime may not know yet.
+    pub(crate) fn has_backlog(&self) -> bool {
+        let socket = match self {
+            Self::Tcp(listener) => listener.as_fd(),
+            Self::Unix(listener, _) => listener.as_fd(),
+        };
+        poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 
     pub(crate) fn address(&self) -> io::Result<Listen> {
         match self {
             Self::Tcp(listener) => listener.local_addr().map(Listen::Tcp),
-            Self::Unix(_, path, _) => Ok(Listen::Unix(path.clone())),
+            Self::Unix(_, file) => Ok(Listen::Unix(file.path.clone())),
         }
     }
 
@@ -205,14 +256,22 @@ impl AsyncWrite for Socket {
     }
 }
 
-impl Drop for Listener {
-    fn drop(&mut self) {
-        // A newer gateway may have taken the path.
-        if let Self::Unix(_, path, own) = self
-            && identity(path).is_ok_and(|found| found == *own)
-        {
-            let _ = fs::remove_file(path);
-        }
+/// What a connection is served on.
+pub(crate) trait Transport: AsyncRead + AsyncWrite + Unpin {
+    /// Whether bytes have come of which the runtime may not know yet.
+    fn has_unread(&self) -> bool;
+}
+
+impl Transport for &mut Socket {
+    fn has_unread(&self) -> bool {
+        let waiting = self.stream.as_ref().map(|it| rustix::io::ioctl_fionread(descriptor(it)));
+        matches!(waiting, Some(Ok(1..)))
+    }
+}
+
+impl Transport for Box<TlsStream<&mut Socket>> {
+    fn has_unread(&self) -> bool {
+        self.get_ref().0.has_unread()
     }
 }
 

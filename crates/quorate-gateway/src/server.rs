@@ -1,5 +1,6 @@
 //! Start-up, accepting connections, and shutdown.
 
+use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
@@ -40,11 +41,14 @@ use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::probe::{Probe, Readings};
 use crate::reload::{Files, load_config, read_access};
+use crate::restart::Handover;
 use crate::security::{OwnUser, Security, Tls};
 use crate::threads::{self, Threads};
 use crate::{Args, Listen};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
+/// How long connections have to close between commands, before they are closed amid them.
+const DRAIN: Duration = Duration::from_millis(250);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// A gateway with a senior still makes one in so many sweeps, in case that can't reach some group.
 const JUNIOR_SWEEPS: u32 = 64;
@@ -53,15 +57,18 @@ const TOO_MANY: &str = "-ERR max number of clients reached\r\n";
 const OTHER_USER: &str = "-DENIED this gateway takes logins with no password, so it serves only its own \
     user: start it with --password-file, with no `nopass` in --users-file, or with --listen unix:PATH and --socket-group\r\n";
 
-/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGHUP it
+/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGUSR2 it
+/// finishes them too, and then runs the process's program anew, while new connections wait. On SIGHUP it
 /// reads its files again. If one of its clients dies, it stops in the same way, and returns an error.
 ///
 /// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
 /// the choice of a subscriber to the caller.
 pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
+    let inherited = Handover::inherit().context("can't take over the listening socket")?;
     let threads = Threads::new(args.threads)?;
     // A file may be replaced just after it has been read, so this comes first.
     let hangups = threads.first().0.block_on(async { signal(SignalKind::hangup()) })?;
+    let restarts = threads.first().0.block_on(async { signal(SignalKind::user_defined2()) })?;
     let security = Security::load(&args)?;
     let config = load_config(client_config)?;
     let descriptors =
@@ -74,22 +81,24 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     // Busy connections must not delay the links to other gateways, which would take this one for dead.
     let links = threads::runtime("gateway-links")?;
     let descriptors = descriptors.try_into().unwrap_or(usize::MAX).saturating_sub(args.peers.len());
-    threads.first().0.block_on(serve(
+    let handover = threads.first().0.block_on(serve(
         (client_config, &config),
         &args,
-        (security, hangups),
-        descriptors,
+        (security, [hangups, restarts]),
+        (descriptors, inherited),
         (&threads, links.handle()),
-    ))
+    ))?;
+    handover.map_or(Ok(()), |it| Err(it.restart()).context("can't run the program anew"))
 }
 
+/// Returns its listening socket if it is to restart.
 async fn serve(
     (config_file, config): (&Path, &ClientConfig),
     args: &Args,
-    (security, hangups): (Security, Signal),
-    descriptors: usize,
+    (security, [hangups, mut restarts]): (Security, [Signal; 2]),
+    (descriptors, inherited): (usize, Option<Handover>),
     (threads, links): (&Threads, &Handle),
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<Handover>> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut signalled = async || {
@@ -99,7 +108,7 @@ async fn serve(
     let map = config.newest_map()?;
     let access = tokio::select! {
         access = read_access(config) => access?,
-        () = signalled() => return Ok(()),
+        () = signalled() => return Ok(None),
     };
     let count = args.client_threads.map_or(1, usize::from);
     let first = Clients::open(&map, &access, &config.options(), count)?;
@@ -129,16 +138,20 @@ async fn serve(
         listings: Listings::new(args.allow_flush).into(),
         lookout: Lookout::new(metrics.waiting_pops.clone()),
         metrics: metrics.into(),
+        draining: stopping.child_token(),
         stopping,
     });
     shared.users.register(&mut registry);
     let readings = Readings { clients: clients.clone(), budget: shared.budget.clone() };
     registry.register_collector(Box::new(readings));
 
-    let listener = Listener::bind(&args.listen, args.socket_group)
-        .await
-        .with_context(|| format!("can't listen on {}", args.listen))?;
-    let (probe, mut http) = (Probe::new(registry, shared.stopping.clone()), None);
+    let waiting_since = inherited.as_ref().map(Handover::since);
+    let listener = match inherited {
+        Some(handover) => Listener::resume(&args.listen, handover.socket),
+        None => Listener::bind(&args.listen, args.socket_group).await,
+    };
+    let listener = listener.with_context(|| format!("can't listen on {}", args.listen))?;
+    let (probe, mut http) = (Probe::new(registry, shared.draining.clone()), None);
     if let Some(address) = args.metrics {
         let server = quorate_net::http::Server::start(address, probe.clone())
             .with_context(|| format!("can't serve metrics on {address}"))?;
@@ -178,30 +191,48 @@ async fn serve(
         clients: &renewals,
     };
     let watch = threads.first().1.watch();
-    let accepting =
-        accept((listener, &watch), threads, tls, own_user, descriptors, &shared, &connections);
-    let outcome = tokio::select! {
-        _ = watch.clone().run(Box::pin(accepting)) => Ok(()),
-        () = threads.balance() => Ok(()),
-        () = files.reload_on_each(hangups) => Ok(()),
-        () = signalled() => Ok(()),
+    let paused_since = Cell::new(waiting_since);
+    let accepting = accept(
+        (&listener, &watch, &paused_since),
+        threads,
+        tls,
+        own_user,
+        descriptors,
+        &shared,
+        &connections,
+    );
+    let must_restart = tokio::select! {
+        _ = watch.clone().run(Box::pin(accepting)) => Ok(false),
+        () = threads.balance() => Ok(false),
+        () = files.reload_on_each(hangups) => Ok(false),
+        () = signalled() => Ok(false),
+        _ = restarts.recv() => Ok(true),
         () = until_one_stops(&clients) => Err(anyhow!("a client's thread has died, so the gateway can't serve")),
     };
+    let socket =
+        Some(listener).filter(|_| matches!(must_restart, Ok(true))).map(Listener::leave_open);
+    let since = paused_since.get().unwrap_or(watch.since());
+    let mut handover = socket.transpose()?.map(|socket| Handover::new(socket, since));
 
     tracing::info!(connections = connections.len(), "finishing the commands in flight");
     homes.stop();
-    shared.stopping.cancel();
+    shared.draining.cancel();
     connections.close();
     hosted.close();
     // Every command is answered within one timeout and an eighth. The rest is for the replies' way.
     let grace = config.options().timeout.saturating_mul(3).saturating_add(Duration::from_secs(1));
+    let finished = async {
+        _ = timeout(DRAIN, connections.wait()).await;
+        shared.stopping.cancel();
+        join(connections.wait(), hosted.wait()).await
+    };
     tokio::select! {
-        _ = timeout(grace, join(connections.wait(), hosted.wait())) => {}
-        () = signalled() => {}
+        _ = timeout(grace, finished) => {}
+        () = signalled() => handover = None,
     }
     tracing::info!(unfinished_connections = connections.len(), "gateway stopped");
     drop(http);
-    outcome
+    must_restart.map(|_| handover)
 }
 
 /// Finishes the transactions that crashed clients have left, so that readers need not wait for them.
@@ -219,8 +250,9 @@ async fn sweep(clients: Current, homes: Arc<Homes>) {
     }
 }
 
+/// `paused_since` says since when connections may have waited, if that is before the task was last woken.
 async fn accept(
-    (listener, watch): (Listener, &Watch),
+    (listener, watch, paused_since): (&Listener, &Watch, &Cell<Option<Instant>>),
     threads: &Threads,
     tls: Option<&Tls>,
     mut own_user: Option<OwnUser>,
@@ -228,7 +260,6 @@ async fn accept(
     shared: &Arc<Shared<Origin>>,
     connections: &TaskTracker,
 ) {
-    let mut paused_since = None;
     // No other gateway has these ids, so a `CLIENT KILL` that reaches the wrong one kills nobody. They are
     // exact as JavaScript's numbers.
     for id in rand::random_range(1..1 << 52).. {
@@ -237,12 +268,12 @@ async fn accept(
         let mut stream = match unconstrained(listener.next()).now_or_never() {
             Some(stream) => stream,
             None => {
-                paused_since = None;
+                paused_since.set(paused_since.get().filter(|_| listener.has_backlog()));
                 listener.next().await
             }
         };
-        let queued = paused_since.unwrap_or(watch.since());
-        paused_since = (!pause_between(queued, Instant::now()).is_zero()).then_some(queued);
+        let queued = paused_since.get().unwrap_or(watch.since());
+        paused_since.set((!pause_between(queued, Instant::now()).is_zero()).then_some(queued));
         let is_full = connections.len() >= max_connections(descriptors, shared.store.links());
         let refusal = if own_user.as_mut().is_some_and(|own| !is_from(own, &stream)) {
             Some(OTHER_USER)

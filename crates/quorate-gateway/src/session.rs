@@ -130,6 +130,11 @@ impl Session {
         error
     }
 
+    /// Whether a close would lose a `WATCH` or a `MULTI`.
+    pub(crate) fn is_amid_transaction(&self) -> bool {
+        self.in_transaction || self.transaction.has_watch()
+    }
+
     /// Notes the name of a command that Redis would have run. Without its WATCH, no transaction may.
     pub(crate) fn note_refused(&mut self, name: &[u8]) {
         self.is_spoiled |= is(name, "watch");

@@ -450,6 +450,7 @@ impl Gateway {
     }
 
     fn with(configure: impl FnOnce(&mut Shared<Memory>)) -> Self {
+        let stopping = tokio_util::sync::CancellationToken::new();
         let mut shared = Shared {
             store: Memory::default(),
             timeout: DEFAULT_TIMEOUT,
@@ -463,7 +464,8 @@ impl Gateway {
             listings: Listings::new(false).into(),
             lookout: Arc::default(),
             metrics: Metrics::new(&mut Default::default()).into(),
-            stopping: Default::default(),
+            draining: stopping.child_token(),
+            stopping,
         };
         configure(&mut shared);
         shared.arrivals = arrivals(shared.timeout, 0);
@@ -578,5 +580,11 @@ impl Peer {
 
     async fn closed(self) -> io::Result<()> {
         timeout(Duration::from_secs(3600), self.task).await.expect("it closes").unwrap()
+    }
+}
+
+impl crate::listener::Transport for DuplexStream {
+    fn has_unread(&self) -> bool {
+        false
     }
 }

@@ -121,7 +121,8 @@ async fn dial(address: SocketAddr) -> anyhow::Result<TcpStream> {
     Ok(stream)
 }
 
-/// Serves jobs until there are no more. A job is never sent twice.
+/// Serves jobs until there are no more. Like a pool with no retries, it never sends a job twice, and dials again when
+/// it next has one.
 async fn keep_connected(
     address: SocketAddr,
     mut stream: TcpStream,
@@ -129,51 +130,63 @@ async fn keep_connected(
     data: Data,
     script: Option<&str>,
 ) {
-    let mut sent = VecDeque::new();
-    while let Err(error) = exchange(stream, &mut jobs, &mut sent, data, script).await {
+    let (mut batch, mut sent) = (Vec::new(), VecDeque::new());
+    while let Err(error) = exchange(stream, (&mut jobs, &mut batch), &mut sent, data, script).await
+    {
         let failure = Failure::unknown(format!("lost the gateway at {address}: {error}"));
         sent.drain(..).for_each(|job| job.fail(failure.clone()));
         stream = loop {
-            tokio::time::sleep(REDIAL).await;
+            if batch.is_empty() && jobs.recv_many(&mut batch, BATCH).await == 0 {
+                return;
+            }
             match dial(address).await {
                 Ok(stream) => break stream,
-                Err(_) if jobs.is_closed() => return,
                 Err(error) => {
-                    let waiting = std::iter::from_fn(|| jobs.try_recv().ok());
-                    waiting.for_each(|job| job.fail(Failure::not_applied(&error)));
+                    tokio::time::sleep(REDIAL).await;
+                    batch.drain(..).for_each(|job| job.fail(Failure::not_applied(&error)));
                 }
             }
         };
     }
 }
 
+/// The jobs in `batch` have not been sent.
 async fn exchange(
     mut stream: TcpStream,
-    jobs: &mut mpsc::UnboundedReceiver<Job>,
+    (jobs, batch): (&mut mpsc::UnboundedReceiver<Job>, &mut Vec<Job>),
     sent: &mut VecDeque<Job>,
     data: Data,
     script: Option<&str>,
 ) -> anyhow::Result<()> {
     let (mut reader, writer) = stream.split();
-    let (mut input, mut output, mut batch) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut input, mut output) = (Vec::new(), Vec::new());
     if let Some(script) = script {
         command(&mut output, &[b"SCRIPT", b"LOAD", script.as_bytes()]);
         sent.push_back(Job::Queued);
     }
     loop {
+        batch.iter().for_each(|job| job.encode(data, &mut output));
+        for job in batch.drain(..) {
+            if matches!(job, Job::One(_, Request::Transfer { .. }, _)) {
+                sent.extend((0..6).map(|_| Job::Queued));
+            }
+            sent.push_back(job);
+        }
+        if !output.is_empty() {
+            match writer.try_write(&output) {
+                Ok(count) => drop(output.drain(..count)),
+                Err(error) if error.kind() == WouldBlock => {}
+                Err(error) => bail!(error),
+            }
+        }
         input.reserve(4096.max(512 * sent.len()));
         tokio::select! {
-            count = jobs.recv_many(&mut batch, BATCH) => {
+            count = jobs.recv_many(batch, BATCH) => {
                 if count == 0 {
                     return Ok(());
                 }
-                batch.iter().for_each(|job| job.encode(data, &mut output));
-                for job in batch.drain(..) {
-                    if matches!(job, Job::One(_, Request::Transfer { .. }, _)) {
-                        sent.extend((0..6).map(|_| Job::Queued));
-                    }
-                    sent.push_back(job);
-                }
+                // This makes a system call only if the runtime has seen an event.
+                ensure!(!sent.is_empty() || reader.try_read(&mut [0]).is_err(), "it closed the connection");
             }
             ready = writer.writable(), if !output.is_empty() => ready?,
             count = reader.read_buf(&mut input) => {
@@ -186,13 +199,6 @@ async fn exchange(
                     used += length;
                 }
                 input.drain(..used);
-            }
-        }
-        if !output.is_empty() {
-            match writer.try_write(&output) {
-                Ok(count) => drop(output.drain(..count)),
-                Err(error) if error.kind() == WouldBlock => {}
-                Err(error) => bail!(error),
             }
         }
     }

@@ -1,0 +1,38 @@
+# Restarting a gateway
+
+A graceful restart failed 360 to 900 of the gateway's own callers' calls in `bench/failures`. The aim was none for callers that reconnect.
+
+## What was lost
+
+| Loss | How many | Cause |
+|---|---|---|
+| The dial was refused | All of the benchmark's | Nobody listened from the signal until the next process did. The stop lingered 250 ms for idle callers that never close |
+| A command crossed the close | None in the benchmark | The gateway closed every connection at once, also amid a greeting, a `WATCH` or a `MULTI` |
+
+The manual tells callers to turn retries off, so a refused dial is a failed call. The generator was not to blame. It now dials when it next has a call, as a pool does, and not 100 ms after a close. That changed no count.
+
+## The design
+
+- **SIGUSR2 restarts in place.** The process finishes its commands, and runs its program anew with the listening socket as standard input. Dials wait in the kernel. The new run is told since when, so a command that has waited there counts as old, as after a pause.
+- **Each connection closes when its peer is least likely to send.** For a pool that looks before it sends, that is just behind a reply. Otherwise it is after 100 ms of silence, since pools use the connection that they used last. The kernel is asked for unread bytes first: a reply often hands the core to its reader, whose next command is then there before the gateway runs again.
+
+| At 500 calls a second on each of three gateways | Its callers' failed calls | Their p99 for gets |
+|---|---|---|
+| SIGTERM, then a new process | 199 and 272 | |
+| SIGUSR2 | 0 and 0 | 408 and 270 ms |
+
+`test_a_restart_in_place_loses_and_doubles_no_call` restarts a gateway five times under redis-py with no retries, and under ioredis.
+
+## A wrong guess
+
+Closing behind a reply was meant for every library. But ioredis sends its next command on reading the reply, before it reads the close, so for it that is the worst moment. A caller that never rests has no good one. Its command is not run, and ioredis sends it again unless that is turned off.
+
+## What lost
+
+| Option | Why |
+|---|---|
+| Refusing the commands that come after the signal | Some libraries hide a pipeline's errors, or take one for the end of a scan. A close makes them raise |
+| An error for an idle connection before it closes | A caller would take it for the reply to its next command |
+| A second process on the same port | Connections that wait in the first one's queue are reset |
+| systemd's socket activation | It needs systemd, and can't tell how long a connection has waited |
+| Handing over the open connections too | Not built. It alone would spare ioredis without retries, and Jedis. But logins, names and scripts would need a format that outlasts releases, and a TLS session can't be handed over |
