@@ -1,6 +1,9 @@
 //! Brings the copies of a round's unconfirmed ids up to new gets.
+//!
+//! Each group has a window of its own, and the ids that come next are got from all of their groups at once. So a short
+//! round takes one round trip, however many groups there are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -8,8 +11,9 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use pollster::block_on;
 use quorate_engine::client::{Source, Success};
-use quorate_engine::composite::{Decisions, Window};
+use quorate_engine::composite::{Decisions, MAX_BYTES, Window};
 use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::map::GroupId;
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
@@ -27,21 +31,38 @@ use crate::spool::Spool;
 /// How long its reads may wait in queues, at first and at most.
 const DELAY: Micros = 3 * MILLISECOND;
 const LONGEST_DELAY: Micros = 192 * MILLISECOND;
-/// How many batches may end before an earlier one.
-const AHEAD: usize = 512;
+/// How many rows may wait for their gets, or for an earlier one's.
+const AHEAD: usize = 1 << 17;
 /// A get that fails for a cause that can pass is tried at least this often.
 const TRIES: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(20);
 
-/// Some ids that are got together.
+/// Some ids of one group that are got together.
 struct Batch {
-    number: usize,
-    rows: Vec<(Id, Row)>,
-    /// The places in `rows` of those whose gets have not succeeded.
-    left: Vec<usize>,
+    group: GroupId,
+    /// Those whose gets have not succeeded, each with the number of its row.
+    left: Vec<(u64, Id)>,
     tries: u32,
     /// Present once a get has failed.
     give_up: Option<Instant>,
+}
+
+/// The gets of one group.
+struct Queue {
+    window: Window,
+    waiting: VecDeque<(u64, Id)>,
+    in_flight: usize,
+}
+
+impl Queue {
+    fn new(window: Window) -> Self {
+        Self { window, waiting: VecDeque::new(), in_flight: 0 }
+    }
+
+    /// How many gets of records this large may be in flight.
+    fn size(&self, largest: usize) -> usize {
+        (self.window.bytes() / largest.max(1)).clamp(1, self.window.size())
+    }
 }
 
 pub(super) struct Gets {
@@ -59,8 +80,8 @@ pub(super) struct Gets {
     room: usize,
     patience: Patience,
     delay: Micros,
-    window: Window,
-    /// The length of the longest record lately. It bounds the window.
+    queues: BTreeMap<GroupId, Queue>,
+    /// The length of the longest record lately. It bounds the windows.
     largest: usize,
 }
 
@@ -79,11 +100,11 @@ impl Gets {
             base,
             fastest: Micros::MAX,
             unreadable: Reason::Malformed,
-            lanes: Lanes::to_one_group(client, 1),
+            lanes: Lanes::to_all_groups(client),
             room: client.room().count(0),
             patience,
             delay: DELAY,
-            window: Window::new(Now::read().steady, DELAY),
+            queues: BTreeMap::new(),
             largest: MAX_VALUE,
         })
     }
@@ -93,14 +114,18 @@ impl Gets {
         let can_hurry = self.delay < LONGEST_DELAY;
         if can_hurry {
             self.delay *= 4;
-            self.window = Window::new(Now::read().steady, self.delay);
+            let slower = |(group, it): (_, Queue)| {
+                (group, Queue { window: it.window.with_delay(self.delay), ..it })
+            };
+            self.queues = std::mem::take(&mut self.queues).into_iter().map(slower).collect();
         }
         can_hurry
     }
 
-    /// How many gets may be in flight.
+    /// How many gets may be in flight, over all groups.
     pub(super) fn at_once(&self) -> usize {
-        (self.window.bytes() / self.largest.max(1)).clamp(1, self.window.size().min(self.room))
+        let each = self.queues.values().map(|it| it.size(self.largest));
+        each.sum::<usize>().min(MAX_BYTES / self.largest.max(1)).clamp(1, self.room)
     }
 
     /// Gets each id of `review`, and says whether any was not what its copy is. If a get finds the
@@ -111,28 +136,22 @@ impl Gets {
         output: &mut Writer,
         progress: &mut impl FnMut(u64, f64),
     ) -> Result<bool, Error> {
-        let (mut running, mut ended) = (FuturesUnordered::new(), BTreeMap::new());
-        let (mut begun, mut written, mut in_flight, mut count) = (0, 0, 0, 0);
-        let mut has_changed = false;
+        // The rows after the first `count`, each with whether it has been got.
+        let (mut rows, mut count) = (VecDeque::<(Id, Row, bool)>::new(), 0);
+        let (mut running, mut in_flight, mut has_changed) = (FuturesUnordered::new(), 0, false);
         loop {
-            let window = self.at_once();
-            let run = window.div_ceil(2).min(RUN);
-            while in_flight + run <= window && ended.len() < AHEAD {
-                let rows = std::iter::from_fn(|| review.next().transpose()).take(run);
-                let rows = rows.collect::<io::Result<Vec<_>>>().map_err(failed)?;
-                if rows.is_empty() {
-                    break;
-                }
-                let left = Vec::from_iter(0..rows.len());
-                in_flight += rows.len();
-                running.push(self.start(Batch {
-                    number: begun,
-                    rows,
-                    left,
-                    tries: 0,
-                    give_up: None,
-                }));
-                begun += 1;
+            // It reads on between batches, so that the first begin soon.
+            for _ in
+                0..(AHEAD - rows.len()).min(self.at_once() + 4 * RUN * self.queues.len().max(1))
+            {
+                let Some((id, row)) = review.next().map_err(failed)? else { break };
+                let new = || Queue::new(Window::new(Now::read().steady, self.delay));
+                let queue = self.queues.entry(output.group_of(&id)).or_insert_with(new);
+                queue.waiting.push_back((count + rows.len() as u64, id));
+                rows.push_back((id, row, false));
+            }
+            for batch in self.next_batches(&mut in_flight) {
+                running.push(self.start(batch));
             }
             let Some((mut batch, began, reads)) = block_on(running.next()) else {
                 return Ok(has_changed);
@@ -140,7 +159,7 @@ impl Gets {
             let reads = reads
                 .unwrap_or_else(|error| batch.left.iter().map(|_| Err(error.clone())).collect());
             let now = Now::read().steady;
-            for (place, read) in std::mem::take(&mut batch.left).into_iter().zip(reads) {
+            for ((number, id), read) in std::mem::take(&mut batch.left).into_iter().zip(reads) {
                 match read {
                     Err(error) if !error.reason().is_unreadable_record() => {
                         let give_up =
@@ -149,18 +168,20 @@ impl Gets {
                         if is_over || !error.is_retryable() {
                             return Err(error);
                         }
-                        batch.left.push(place);
+                        batch.left.push((number, id));
                     }
                     read => {
                         let found = read.as_ref().ok().and_then(|read| read.found.as_ref());
-                        self.window.ended(began, now, found.map_or(0, Vec::len));
+                        let queue = self.queues.get_mut(&batch.group).expect("it has had a get");
+                        queue.window.ended(began, now, found.map_or(0, Vec::len));
+                        (queue.in_flight, in_flight) = (queue.in_flight - 1, in_flight - 1);
                         self.fastest = self.fastest.min(now - began);
-                        let (id, row) = &mut batch.rows[place];
+                        let (id, row, is_got) = &mut rows[(number - count) as usize];
                         if let Ok(Success { source: Some(source), .. }) = &read {
                             self.undecided.note(*id, source, &mut self.spool).map_err(failed)?;
                         }
                         has_changed |= self.keep((id, row), read).map_err(failed)?;
-                        in_flight -= 1;
+                        *is_got = true;
                     }
                 }
             }
@@ -169,13 +190,33 @@ impl Gets {
                 running.push(self.start(batch));
                 continue;
             }
-            ended.insert(batch.number, batch.rows);
-            while let Some(rows) = ended.remove(&written) {
-                rows.iter().try_for_each(|(id, row)| output.push(*id, row)).map_err(failed)?;
-                (written, count) = (written + 1, count + rows.len() as u64);
-                progress(count, share_before(rows[0].0));
+            let mut last = None;
+            while let Some((id, row, _)) = rows.pop_front_if(|it| it.2) {
+                output.push(id, &row).map_err(failed)?;
+                (last, count) = (Some(id), count + 1);
+            }
+            last.into_iter().for_each(|id| progress(count, share_before(id)));
+        }
+    }
+
+    /// Takes the gets that the windows have room for, and adds them to `in_flight`. The lowest ids come first.
+    fn next_batches(&mut self, in_flight: &mut usize) -> Vec<Batch> {
+        let (most, mut batches) = (self.at_once(), Vec::new());
+        let mut queues =
+            Vec::from_iter(self.queues.iter_mut().filter(|it| !it.1.waiting.is_empty()));
+        queues.sort_unstable_by_key(|it| it.1.waiting[0].0);
+        for (&group, queue) in queues {
+            let window = queue.size(self.largest).min(most);
+            while let run @ 1.. = window.div_ceil(2).min(RUN).min(queue.waiting.len())
+                && queue.in_flight + run <= window
+                && *in_flight + run <= most
+            {
+                (queue.in_flight, *in_flight) = (queue.in_flight + run, *in_flight + run);
+                let left = queue.waiting.drain(..run).collect();
+                batches.push(Batch { group, left, tries: 0, give_up: None });
             }
         }
+        batches
     }
 
     /// Gives the batch back with its start, and the results of its gets.
@@ -185,7 +226,7 @@ impl Gets {
         mut batch: Batch,
     ) -> impl Future<Output = (Batch, Micros, Result<Vec<Result<Success, Error>>, Error>)> + use<>
     {
-        let ids = Vec::from_iter(batch.left.iter().map(|&place| batch.rows[place].0));
+        let ids = Vec::from_iter(batch.left.iter().map(|it| it.1));
         let counts = (ids.len(), self.at_once());
         let (lane, now) = (self.lanes.next(counts, || ids[0]), Now::read().steady);
         batch.tries += 1;

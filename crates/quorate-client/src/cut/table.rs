@@ -94,10 +94,14 @@ pub(super) struct Writer {
 }
 
 impl Writer {
+    pub(super) fn group_of(&self, id: &Id) -> GroupId {
+        self.map.layout.group_of(id)
+    }
+
     /// Takes the ids in order.
     pub(super) fn push(&mut self, id: Id, row: &Row) -> io::Result<()> {
         (id, borsh::object_length(row)? as u16, row).serialize(&mut self.block)?;
-        let members = self.classes.entry((self.map.layout.group_of(&id), row.support)).or_default();
+        let members = self.classes.entry((self.group_of(&id), row.support)).or_default();
         let number = self.blocks.index.len() as u32;
         members.blocks.extend((members.blocks.last() != Some(&number)).then_some(number));
         (members.count, self.length, self.last) = (members.count + 1, self.length + 1, id);

@@ -55,7 +55,13 @@ impl Window {
     /// The same, with longer queues.
     #[must_use]
     pub fn hurried(self) -> Self {
-        Self { delay: HURRIED_DELAY, ..self }
+        self.with_delay(HURRIED_DELAY)
+    }
+
+    /// The same, with queues of this length.
+    #[must_use]
+    pub fn with_delay(self, delay: Micros) -> Self {
+        Self { delay, ..self }
     }
 
     /// How many operations may be in flight.
