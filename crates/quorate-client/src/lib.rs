@@ -61,6 +61,7 @@ mod driver;
 mod error;
 mod expiry;
 mod health;
+mod known;
 mod lanes;
 mod link;
 mod lister;

@@ -19,6 +19,7 @@ use crate::Client;
 use crate::client::Direct;
 use crate::driver::client_event;
 use crate::error::Reason;
+use crate::known::{Known, Tally};
 use crate::roll::Roll;
 
 const TICK: Duration = Duration::from_millis(2);
@@ -31,6 +32,7 @@ pub(crate) struct Lister {
     pub(crate) pass: Pass,
     pub(crate) max_ids: usize,
     pub(crate) temp_dir: PathBuf,
+    pub(crate) known: Option<Known>,
 }
 
 /// A listing, and its sessions with one group.
@@ -79,6 +81,10 @@ impl Lister {
         scan: &mut Sender<Listed>,
     ) -> Result<Option<Map>, Reason> {
         let listing = Listing::new(0, self.map.clone(), self.pass.clone());
+        // Past 64, members share their bits.
+        let known =
+            self.known.clone().filter(|_| listing.members().count() <= Witnesses::BITS as usize);
+        let listing = if known.is_some() { listing.with_fingerprints() } else { listing };
         let mut endpoint = Endpoint::new(&self.client.access().key)?;
         listing.members().for_each(|node| endpoint.connect(node, &self.map.nodes[&node]));
         // A call to the group has the client learn a newer map, from other groups if this one is gone.
@@ -91,7 +97,9 @@ impl Lister {
             let count = (all.count() - left.count()) * RANGE / (ids + 1);
             sessions.listing.turn_to(sessions.now, left.lowest(count.max(1)));
             let mut roll = Roll::new(self.max_ids, self.temp_dir.clone());
-            let census = match self.gather(&mut sessions, &mut roll, scan)? {
+            let mut tally =
+                known.as_ref().map(|it| Tally::new(it, sessions.listing.slots())).transpose()?;
+            let census = match self.gather(&mut sessions, (&mut roll, &mut tally), scan)? {
                 Ending::Listed(census) => census,
                 Ending::Moved(map) => return Ok(Some(map)),
                 Ending::Failed(cause) => return Err(Reason::Protocol(cause)),
@@ -99,7 +107,8 @@ impl Lister {
             // It takes room that the scan's own gets need.
             _ = call.take().map(|call| call.wait());
             (left, *covered) = (left.without(&census.slots), covered.union(&census.slots));
-            ids += sessions.listing.attested() as usize;
+            ids += tally.as_ref().map_or(0, Tally::len).max(sessions.listing.attested() as usize);
+            roll.add(tally.into_iter().flat_map(|it| it.finish(&census)))?;
             send(scan, Listed::Slots(Box::new(covered.clone())))?;
             hand_over(roll, &census, scan)?;
         }
@@ -109,7 +118,7 @@ impl Lister {
     fn gather(
         &self,
         Sessions { listing, endpoint, now }: &mut Sessions,
-        roll: &mut Roll<Witnesses>,
+        (roll, tally): (&mut Roll<Witnesses>, &mut Option<Tally>),
         scan: &Sender<Listed>,
     ) -> Result<Ending, Reason> {
         let (mut requests, mut pages) = (Vec::new(), Vec::new());
@@ -126,11 +135,14 @@ impl Lister {
             }
             endpoint.poll(Some(TICK), |event| match event {
                 Event::Receiving(node) => listing.receiving(*now, node),
-                event => pages.extend(client_event(event).and_then(|it| listing.handle(*now, it))),
+                event => {
+                    pages.extend(client_event(event).and_then(|it| listing.handle_page(*now, it)))
+                }
             })?;
             *now += Now::read().steady - began;
-            for (witness, ids) in pages.drain(..) {
-                roll.add(ids.into_iter().map(|id| (id, witness)))?;
+            for mut page in pages.drain(..) {
+                tally.iter_mut().for_each(|tally| tally.take_from(&mut page));
+                roll.add(page.ids.into_iter().map(|id| (id, page.member)))?;
             }
         }
         Err(Reason::Stopped)

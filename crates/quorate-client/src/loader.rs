@@ -1,16 +1,22 @@
 //! Writes many entries, with a bounded number in flight.
 
 use std::collections::{HashSet, VecDeque};
+use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
 use futures_util::TryFutureExt;
 use quorate_commands::List;
 use quorate_engine::composite::{Mode, Update, Window};
+use quorate_protocol::record::Fingerprint;
 use quorate_protocol::time::{Micros, Now};
 
+use crate::known::Known;
 use crate::lanes::Lanes;
-use crate::lists::{self, LARGEST_PUT};
+use crate::lists::{self, LARGEST_PUT, check_head};
 use crate::pending::Finish;
+use crate::sorted::Sorter;
 use crate::{Client, Content, Entry, Error, Kind, Pending, Running, Updated, Version};
 
 /// Puts many keys, about as fast as the cluster takes them. Its methods block this thread.
@@ -40,6 +46,8 @@ pub struct Loader {
     begun: u64,
     bytes: usize,
     refused: Vec<Vec<u8>>,
+    /// The entries' writes, if it is to remember them.
+    written: Option<Sorter<Fingerprint>>,
 }
 
 struct Write {
@@ -51,7 +59,8 @@ struct Write {
 
 enum Call {
     Plain(Running<()>),
-    Conditional(Pending<Updated>, Arc<Mutex<Replacement>>),
+    /// The write of an entry that fits one record.
+    Entry(Pending<Option<Fingerprint>>, Option<Arc<Mutex<Replacement>>>),
     /// Its result is whether the key took the content.
     Decided(Running<bool>),
 }
@@ -59,7 +68,7 @@ enum Call {
 type Condition = Box<dyn Fn(Option<&Content>) -> bool + Send>;
 
 struct Replacement {
-    content: Content,
+    content: Content<Bytes>,
     may_replace: Condition,
     /// The result of the latest test. It has none if it found only the head of a long list.
     is_allowed: Option<bool>,
@@ -81,6 +90,7 @@ impl Loader {
             begun: 0,
             bytes: 0,
             refused: Vec::new(),
+            written: None,
         }
     }
 
@@ -90,13 +100,29 @@ impl Loader {
         Self { window: self.window.hurried(), ..self }
     }
 
+    /// Has it remember its entries' writes, in temporary files.
+    #[doc(hidden)]
+    pub fn remember(&mut self, directory: &Path) {
+        self.written = Some(Sorter::new(directory));
+    }
+
+    /// Most of those that have ended.
+    #[doc(hidden)]
+    pub fn take_written(&mut self) -> io::Result<Option<Known>> {
+        self.written.take().map(|it| it.into_table().map(Known::new)).transpose()
+    }
+
     /// Starts a put, once there is room. Writes of one key take effect in order.
     ///
     /// An error is that of an earlier write, and this one has then not been started.
     pub fn put(&mut self, entry: Entry) -> Result<(), Error> {
         let (name, content) = split(entry);
         self.start(name, content.bytes.len(), |client, name| {
-            Call::Plain(client.put_whole(name, content))
+            if is_long(&content) {
+                return Call::Plain(client.put_whole(name, content));
+            }
+            let put = |content| Update::put(name, Some(content));
+            Call::Entry(write(client, name, content.map(Bytes::from), put), None)
         })
     }
 
@@ -110,25 +136,26 @@ impl Loader {
     ) -> Result<(), Error> {
         let (name, content) = split(entry);
         let bytes = content.bytes.len();
-        if content.kind == Kind::List && bytes > LARGEST_PUT {
+        if is_long(&content) {
             return self.start(name, bytes, |client, name| {
                 Call::Decided(client.replace_whole(name.into(), content, Some(may_replace)))
             });
         }
-        let replacement =
-            Replacement { content, may_replace: Box::new(may_replace), is_allowed: None };
+        let (content, may_replace) = (content.map(Bytes::from), Box::new(may_replace));
+        let replacement = Replacement { content: content.clone(), may_replace, is_allowed: None };
         let replacement = Arc::new(Mutex::new(replacement));
         let own = replacement.clone();
-        let replace = move |held: &mut Option<Content>| {
+        let replace = move |held: Option<&Content<Bytes>>| {
             let Replacement { content, may_replace, is_allowed } = &mut *lock(&own);
-            let allows = || held.as_ref() == Some(content) || may_replace(held.as_ref());
+            let (is_same, held) = (held == Some(content), held.map(|it| it.borrowed().owned()));
+            let allows = || is_same || may_replace(held.as_ref());
             *is_allowed = held.as_ref().and_then(List::slot_of).is_none().then(allows);
-            if *is_allowed == Some(true) {
-                *held = Some(content.clone());
-            }
+            Ok((*is_allowed == Some(true) && !is_same).then(|| Some(content.clone()).into()))
         };
         self.start(name, bytes, |client, name| {
-            Call::Conditional(client.update_content(name, replace), replacement)
+            let update = Update::new(name, Mode::Modify, move |it| replace(it.content.as_ref()));
+            let update = Update { bytes: name.len() + bytes, ..update };
+            Call::Entry(write(client, name, content, |_| update), Some(replacement))
         })
     }
 
@@ -138,7 +165,7 @@ impl Loader {
     pub fn put_unless_written(&mut self, entry: Entry, since: Version) -> Result<(), Error> {
         let (name, content) = split(entry);
         self.start(name, content.bytes.len(), |client, name| {
-            if content.kind == Kind::List && content.bytes.len() > LARGEST_PUT {
+            if is_long(&content) {
                 let (own, name) = (client.clone(), name.to_vec());
                 return Call::Decided(Running::new(client.spawner().spawn(async move {
                     own.replace_unless_written(&name, lists::Replacement::of(content)?, since).await
@@ -206,7 +233,7 @@ impl Loader {
     }
 
     fn replace_long_list(&self, name: &[u8], new: Arc<Mutex<Replacement>>) -> Result<bool, Error> {
-        let content = lock(&new).content.clone();
+        let content = lock(&new).content.borrowed().owned();
         let may_replace = move |held: Option<&Content>| (lock(&new).may_replace)(held);
         self.client.replace_whole(name.into(), content, Some(may_replace)).wait()
     }
@@ -218,16 +245,40 @@ impl Loader {
             let is_taken = match call {
                 Call::Plain(running) => running.wait().map(|()| true)?,
                 Call::Decided(running) => running.wait()?,
-                Call::Conditional(pending, replacement) => {
-                    pending.wait()?;
-                    let is_allowed = lock(&replacement).is_allowed;
-                    is_allowed.map_or_else(|| self.replace_long_list(&name, replacement), Ok)?
+                Call::Entry(pending, replacement) => {
+                    if let Some((fingerprint, all)) = pending.wait()?.zip(self.written.as_mut()) {
+                        let pushed = all.push(self.client.id(&name), fingerprint);
+                        pushed.map_err(|error| Error::OutcomeUnknown(error.into()))?;
+                    }
+                    replacement.map_or(Ok(true), |it| {
+                        let is_allowed = lock(&it).is_allowed;
+                        is_allowed.map_or_else(|| self.replace_long_list(&name, it), Ok)
+                    })?
                 }
             };
             self.refused.extend((!is_taken).then_some(name));
             self.window.ended(began, Now::read().steady, bytes);
         }
         Ok(())
+    }
+}
+
+fn is_long(content: &Content) -> bool {
+    content.kind == Kind::List && content.bytes.len() > LARGEST_PUT
+}
+
+/// Starts the update that writes `content`. It gives that write's fingerprint, if it knows it.
+fn write(
+    client: &Client,
+    name: &[u8],
+    content: Content<Bytes>,
+    update: impl FnOnce(Content<Bytes>) -> Update,
+) -> Pending<Option<Fingerprint>> {
+    match check_head(Some(content.borrowed()), None) {
+        Ok(()) => client.start(name, [Some(&content.bytes.clone())], || {
+            (update(content).into(), Finish::fingerprint())
+        }),
+        Err(reason) => Pending::refused(reason),
     }
 }
 

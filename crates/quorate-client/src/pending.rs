@@ -9,6 +9,7 @@ use quorate_engine::composite::Answer;
 pub(crate) use quorate_engine::composite::Name;
 use quorate_engine::envelope::Content;
 use quorate_protocol::certificate::Certificate;
+use quorate_protocol::record::Fingerprint;
 
 use crate::error::{Error, Reason};
 use crate::link::Completion;
@@ -106,6 +107,12 @@ impl Finish<Option<Content>> {
 impl Finish<bool> {
     pub(crate) fn wrote() -> Self {
         Self::write(|it| Ok(it.certificate.is_some()))
+    }
+}
+
+impl Finish<Option<Fingerprint>> {
+    pub(crate) fn fingerprint() -> Self {
+        Self::write(|it| Ok(it.certificate.and_then(|saved| saved.own_fingerprint())))
     }
 }
 

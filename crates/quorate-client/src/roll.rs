@@ -34,6 +34,12 @@ impl Facts for Witnesses {
 /// Ids in order, each once.
 pub(crate) type Sorted<F> = Box<dyn Iterator<Item = io::Result<(Id, F)>>>;
 
+/// Liars pick ids, so its keys are secret.
+pub(crate) fn secret_hasher() -> RandomState {
+    let [a, b, c, d] = rand::random();
+    RandomState::with_seeds(a, b, c, d)
+}
+
 pub(crate) struct Roll<F> {
     recent: HashMap<Id, F, RandomState>,
     capacity: usize,
@@ -74,10 +80,8 @@ impl Run {
 
 impl<F: Facts> Roll<F> {
     pub(crate) fn new(capacity: usize, directory: PathBuf) -> Self {
-        // Liars pick ids, so the hasher's keys are secret.
-        let [a, b, c, d] = rand::random();
         Self {
-            recent: HashMap::with_hasher(RandomState::with_seeds(a, b, c, d)),
+            recent: HashMap::with_hasher(secret_hasher()),
             capacity,
             directory,
             runs: Vec::new(),

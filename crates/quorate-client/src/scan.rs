@@ -17,6 +17,7 @@ use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::error::{Error, Reason};
+use crate::known::Known;
 use crate::lanes::{Calls, Lanes};
 use crate::lister::Lister;
 use crate::{Client, Running};
@@ -62,6 +63,7 @@ struct Worker {
     max_ids: usize,
     temp_dir: PathBuf,
     lists: Lists,
+    known: Option<Known>,
 }
 
 /// What a scan gives of a long list.
@@ -148,7 +150,7 @@ impl composite::Lists for Worker {
         };
         let (client, map) = (self.client.clone(), self.client.map());
         let (max_ids, temp_dir) = (self.max_ids / self.count, self.temp_dir.clone());
-        Ok(Lister { client, map, pass, max_ids, temp_dir }.spawn()?)
+        Ok(Lister { client, map, pass, max_ids, temp_dir, known: self.known.clone() }.spawn()?)
     }
 }
 
@@ -163,6 +165,7 @@ impl Scan {
             max_ids: DEFAULT_MAX_IDS,
             temp_dir: std::env::temp_dir(),
             lists: Lists::Whole,
+            known: None,
         };
         let room = client.room().count(0);
         Self(composite::Scan::new(&client.map(), position, (purpose, room), worker))
@@ -199,6 +202,19 @@ impl Scan {
     pub fn on_one_client(mut self) -> Self {
         self.0.runtimes().for_each(|worker| worker.has_lanes = false);
         self
+    }
+
+    /// Leaves out the keys that still hold these writes.
+    #[doc(hidden)]
+    pub fn without(mut self, known: &Known) -> Self {
+        self.0.runtimes().for_each(|worker| worker.known = Some(known.anew()));
+        self
+    }
+
+    /// How many such keys it has left out. After an error it may count some twice.
+    #[doc(hidden)]
+    pub fn confirmed(&mut self) -> u64 {
+        self.0.runtimes().filter_map(|worker| worker.known.as_ref()).map(Known::confirmed).sum()
     }
 
     /// Keeps more reads in flight, as [`Loader::hurried`](crate::Loader::hurried) does.

@@ -9,6 +9,7 @@ use quorate_protocol::crypto::encode;
 use quorate_protocol::map::{SLOTS, slot};
 use quorate_protocol::record::Id;
 
+pub use crate::known::Known;
 use crate::roll::{Facts, Roll};
 use crate::spool::{Place, Spool};
 

@@ -65,6 +65,13 @@ impl Census {
         let lacking = self.finished.iter().filter(|&member| member & witnesses == 0).count();
         lacking < self.quorum
     }
+
+    /// Takes the members that listed an id with one fingerprint alone. If it is true, no other write of that id was
+    /// saved after that one, and before the pass began.
+    pub fn confirms(&self, witnesses: Witnesses) -> bool {
+        let finished = self.finished.iter().fold(0, |all, member| all | member);
+        (finished & witnesses).count_ones() as usize >= self.quorum
+    }
 }
 
 /// The next part of one member's list.

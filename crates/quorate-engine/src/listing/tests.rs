@@ -366,3 +366,10 @@ fn a_page_of_the_last_slots_is_no_list_of_the_next() {
     stage.page(2, [id(7, 0), id(8, 0)], false);
     assert_eq!(stage.listed(), [id(8, 0)]);
 }
+
+#[test]
+fn a_write_is_confirmed_only_by_a_quorum_of_finished_lists() {
+    let census = Census { slots: SlotSet::from_fn(|_| true), finished: vec![1, 2, 4], quorum: 3 };
+    // A liar and a laggard can both show a write that has been replaced.
+    assert_eq!([0b0111, 0b0011, 0b1011].map(|it| census.confirms(it)), [true, false, false]);
+}

@@ -10,7 +10,7 @@ use crate::formats::votes::VoteSets;
 use crate::formats::write::HashedWrite;
 use crate::map::Map;
 use crate::merkle::Tree;
-use crate::record::Key;
+use crate::record::{Fingerprint, Key};
 
 /// The votes that a batch had when they chose some of its writes. No later event changes them.
 #[derive(Debug)]
@@ -59,6 +59,12 @@ impl Saved {
     /// That write's key. This builds nothing.
     pub fn key(&self) -> Key {
         self.parts.as_ref().map_or_else(|| self.key, |(write, _)| *write.key())
+    }
+
+    /// That write's fingerprint, if this client made its ciphertext. This builds nothing.
+    pub fn own_fingerprint(&self) -> Option<Fingerprint> {
+        let (write, _) = self.parts.as_ref()?;
+        write.header().inherited_origin.is_none().then(|| write.rank().fingerprint)
     }
 
     /// Gives it the map of its epoch, if a member showed it and it has none.

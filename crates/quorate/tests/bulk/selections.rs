@@ -1,7 +1,7 @@
 //! Restores of some of a backup's keys, and long ones that resume.
 
-use quorate_client::Id;
 use quorate_client::collections::List;
+use quorate_client::{Entry, Id, Loader};
 use quorate_member::{Event, Machine, Output as Action};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
@@ -86,6 +86,35 @@ fn a_shard_of_the_same_namespace_reads_only_the_parts_that_it_needs() {
     fails(restore(2), "damaged");
     fs::remove_file(spoiled[0]).unwrap();
     fails(restore(1), "is missing");
+}
+
+#[test]
+fn a_check_gets_only_the_keys_whose_lists_do_not_show_the_loaders_writes() {
+    let cluster = TestCluster::start(2);
+    let client = cluster.client();
+    let mut loader = Loader::new(&client);
+    loader.remember(cluster.dir.path());
+    for number in 0..300 {
+        let entry = Entry { name: format!("k{number}").into(), ..Entry::default() };
+        if number % 2 == 0 { loader.put(entry) } else { loader.put_if(entry, |_| true) }.unwrap();
+    }
+    loader.drain().unwrap();
+    let known = loader.take_written().unwrap().unwrap();
+    ["k1", "k2", "new"].iter().for_each(|name| _ = client.put(name, "").wait().unwrap());
+    client.delete("k3").wait().unwrap();
+    // A member that lags may be among the first to finish its list.
+    let began = std::time::Instant::now();
+    loop {
+        let mut scan = client.scan().without(&known);
+        let found = std::iter::from_fn(|| scan.wait_next()).map(|it| it.unwrap().name);
+        let found = std::collections::BTreeSet::from_iter(found);
+        assert!(["k1", "k2", "new"].iter().all(|name| found.contains(name.as_bytes())));
+        assert_eq!(found.len() as u64 + scan.confirmed(), 300);
+        if found.len() == 3 {
+            break;
+        }
+        assert!(began.elapsed() < cluster::PATIENCE, "it has got {} keys", found.len());
+    }
 }
 
 /// Counts the requests for lists and the writes that it has had, and answers nothing else differently.

@@ -18,8 +18,8 @@ use crate::bulk::source::{Reading, Skipped, explain};
 const RANGE_TIME: Duration = Duration::from_secs(2);
 /// How many slots a thread's first range has.
 const FIRST_RANGE: usize = 16;
-/// One thread, with its client's, reads about a third as fast as a group can answer.
-pub(super) const COPIERS_A_GROUP: usize = 3;
+/// One thread, with its client's, reads about a quarter as fast as a group can answer.
+pub(super) const COPIERS_A_GROUP: usize = 4;
 
 /// The work that the threads share.
 pub(super) struct Plan {

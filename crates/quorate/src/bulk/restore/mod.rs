@@ -12,6 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use quorate_client::sorted::Known;
 use quorate_client::spooled::Whole;
 use quorate_client::{Client, Error, Kind, MAX_VALUE, Scan};
 use quorate_protocol::credential::Holder;
@@ -87,7 +88,8 @@ impl Restore {
         let selection = Selection::new(&self.selecting);
         let only = selection.is_sharded.then(|| (client.namespace(), &selection.slots));
         let backup = self.opening.open(global, only)?;
-        let wanted = &Wanted::read(&backup, client, &selection)?;
+        let will_compare = self.overwrite || !selection.is_whole();
+        let wanted = &Wanted::read((&backup, &selection), client, will_compare)?;
         self.check_signer(&backup, wanted, client)?;
         let job = client.id(encode(&("quorate restore", backup.hash, &selection, self.overwrite)));
         let (mut place, mut summary) =
@@ -135,9 +137,9 @@ impl Restore {
             // Deleting comes first, so that the namespace needs no more room than it has or the backup takes.
             delete_rest(wanted, client, summary)?
         } else {
-            self.within(wanted)?.0.context(FOREIGN)?
+            self.within(wanted, None)?.0.context(FOREIGN)?
         };
-        let expired = self.put((wanted, done), present, client, place)?;
+        let (expired, written) = self.put((wanted, done), present, client, place)?;
         // Its deletes and puts may have removed the cause.
         if is_stuck && !client.end_unfinished_writes(LONGEST_WAIT)? {
             return Err(Stuck.into());
@@ -147,17 +149,24 @@ impl Restore {
             return Ok(true);
         }
         // An unreadable record shows no name to delete it by, so one may be left.
-        let (found, skipped) =
-            self.within(wanted).context("the backup's keys are restored, but not checked")?;
+        let check = |known| {
+            self.within(wanted, known).context("the backup's keys are restored, but not checked")
+        };
+        let (found, skipped) = match check(written.as_ref())? {
+            // Only gets show which keys are lacking.
+            (Some(found), _) if found.count < wanted.keys => check(None)?,
+            checked => checked,
+        };
         Skipped::default().add(skipped);
         found.map_or(Ok(false), |found| wanted.are_all(found))
     }
 
     /// Reads the namespace. It gives nothing if that holds anything which the backup lacks. It also counts the
     /// records that it has left out.
-    fn within(&self, wanted: &Wanted) -> Result<(Option<Present>, u64)> {
-        let scans = wanted.scans()?.map(|scan| self.opening.reading.tolerate(scan));
-        wanted.compare(scans, |_, difference| match difference {
+    fn within(&self, wanted: &Wanted, known: Option<&Known>) -> Result<(Option<Present>, u64)> {
+        let adapt =
+            |scan| known.into_iter().fold(self.opening.reading.tolerate(scan), Scan::without);
+        wanted.compare(adapt, |_, difference| match difference {
             Difference::Unreadable(error) => Err(error.into()),
             Difference::Extra | Difference::Changed => Ok(false),
         })
@@ -169,9 +178,12 @@ impl Restore {
         mut present: Present,
         client: &Client,
         place: &mut Place,
-    ) -> Result<Expired> {
+    ) -> Result<(Expired, Option<Known>)> {
         let (mut loader, mut expired) = (wanted.loader(), Expired::default());
         let replaces = self.overwrite || self.merge;
+        if !self.merge {
+            loader.remember(wanted.scratch());
+        }
         // The next place to save, once so many writes have ended.
         let mut next = None;
         wanted.each(|number, entry| {
@@ -206,7 +218,7 @@ impl Restore {
         })?;
         loader.drain().context(WRITE_FAILED)?;
         ensure!(loader.take_refused().is_empty(), FOREIGN);
-        Ok(expired)
+        Ok((expired, loader.take_written()?))
     }
 
     /// Makes the checks of a backup's signer that need the cluster.
@@ -226,7 +238,7 @@ impl Restore {
                     client.namespace()
                 )
             };
-            self.within(wanted).with_context(refusal)?.0.with_context(refusal)?;
+            self.within(wanted, None).with_context(refusal)?.0.with_context(refusal)?;
         }
         Ok(())
     }
@@ -235,11 +247,10 @@ impl Restore {
 /// Deletes each selected key that holds anything but what is wanted, and gives what is left.
 fn delete_rest(wanted: &Wanted, client: &Client, summary: &mut Value) -> Result<Present> {
     let (mut loader, mut extra) = (wanted.loader(), 0);
-    let (present, _) =
-        wanted.compare(wanted.scans()?.map(Scan::skip_unreadable), |name, difference| {
-            extra += usize::from(matches!(difference, Difference::Extra));
-            loader.delete(name).context(WRITE_FAILED).map(|()| true)
-        })?;
+    let (present, _) = wanted.compare(Scan::skip_unreadable, |name, difference| {
+        extra += usize::from(matches!(difference, Difference::Extra));
+        loader.delete(name).context(WRITE_FAILED).map(|()| true)
+    })?;
     loader.drain().context(WRITE_FAILED)?;
     note(format_args!("Deleted {} that the backup lacks.", count(extra, "key")));
     summary["deleted"] = extra.into();

@@ -1,7 +1,9 @@
 //! Compares what a namespace holds with the selected keys of a backup, in bounded memory.
 
+use std::cell::OnceCell;
 use std::io;
 use std::iter::Peekable;
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
@@ -18,7 +20,7 @@ use crate::bulk::{cores, digest};
 /// The most entries of a scan that it keeps, and about their bytes.
 const ENTRIES: usize = 512;
 const ENTRY_BYTES: usize = 4 << 20;
-/// One thread, with its client's, reads about a third as fast as a group can answer.
+/// One thread, with its client's, reads about a quarter as fast as a group can answer.
 const MOST_SCANS: usize = 4;
 
 /// The keys to restore. Each has a *number*, which is its place in the backup's order.
@@ -26,8 +28,8 @@ pub(super) struct Wanted<'a> {
     backup: &'a Archive,
     client: &'a Client,
     selection: &'a Selection,
-    /// Each key's fingerprint and number.
-    table: Table<(Id, u64)>,
+    /// Each key's fingerprint and number. A restore into a new namespace seldom needs it.
+    table: OnceCell<Table<(Id, u64)>>,
     pub(super) keys: u64,
 }
 
@@ -43,7 +45,8 @@ pub(super) enum Difference {
 /// The numbers of the wanted keys that a namespace holds.
 pub(super) struct Present {
     numbers: Peekable<Numbers>,
-    count: u64,
+    /// It includes those that a scan has confirmed with no get, which have no number here.
+    pub(super) count: u64,
 }
 
 type Numbers = Box<dyn Iterator<Item = io::Result<(Id, ())>>>;
@@ -66,22 +69,40 @@ impl Present {
 }
 
 impl<'a> Wanted<'a> {
-    /// Reads and checks all of the backup.
+    /// Reads and checks all of the backup. It takes longer if it `will_compare`, and spares that a reading.
     pub(super) fn read(
-        backup: &'a Archive,
+        (backup, selection): (&'a Archive, &'a Selection),
         client: &'a Client,
-        selection: &'a Selection,
+        will_compare: bool,
     ) -> Result<Self> {
-        let (mut sorter, mut keys) = (Sorter::new(&backup.scratch), 0);
-        let row = |entry: Whole| Ok((client.id(entry.name()), fingerprint(client, &entry)?));
-        let skipped =
-            backup.read((&|name| selection.has(client, name), row), |(id, fingerprint)| {
-                sorter.push(id, (fingerprint, keys))?;
+        let mut wanted = Self { backup, client, selection, table: OnceCell::new(), keys: 0 };
+        let mut keys = 0;
+        let skipped = if will_compare {
+            let (table, skipped) = wanted.tabulate(&mut keys)?;
+            wanted.table = table.into();
+            skipped
+        } else {
+            backup.read((&|name| selection.has(client, name), |_| Ok(())), |()| {
                 keys += 1;
                 Ok(())
-            });
-        Skipped::default().add(skipped?);
-        Ok(Self { backup, client, selection, table: sorter.into_table()?, keys })
+            })?
+        };
+        Skipped::default().add(skipped);
+        Ok(Self { keys, ..wanted })
+    }
+
+    /// Also counts the keys, and returns how many it has left out.
+    fn tabulate(&self, keys: &mut u64) -> Result<(Table<(Id, u64)>, u64)> {
+        let (mut sorter, Self { client, selection, .. }) =
+            (Sorter::new(&self.backup.scratch), self);
+        let row = |entry: Whole| Ok((client.id(entry.name()), fingerprint(client, &entry)?));
+        let skipped =
+            self.backup.read((&|name| selection.has(client, name), row), |(id, fingerprint)| {
+                sorter.push(id, (fingerprint, *keys))?;
+                *keys += 1;
+                Ok(())
+            })?;
+        Ok((sorter.into_table()?, skipped))
     }
 
     /// Reads them again, with their numbers.
@@ -105,20 +126,46 @@ impl<'a> Wanted<'a> {
         Ok(scans.into_iter())
     }
 
+    pub(super) fn scratch(&self) -> &Path {
+        &self.backup.scratch
+    }
+
     pub(super) fn loader(&self) -> Loader {
         let loader = Loader::new(self.client);
         if self.selection.is_whole() { loader.hurried() } else { loader }
     }
 
-    /// Reads such scans side by side, and passes each selected key that differs to `goes_on`. It gives nothing if
-    /// that says to stop. It also counts the records that they have left out.
+    /// Reads such scans, as `adapt` makes them, and passes each selected key that differs to `goes_on`. It gives nothing
+    /// if that says to stop. It also counts the records that they have left out.
     pub(super) fn compare(
         &self,
+        adapt: impl Fn(Scan) -> Scan,
+        goes_on: impl FnMut(Vec<u8>, Difference) -> Result<bool>,
+    ) -> Result<(Option<Present>, u64)> {
+        if self.table.get().is_none() {
+            let (empty, scans) = (Sorter::new(&self.backup.scratch).into_table()?, self.scans()?);
+            if let found @ (Some(_), _) =
+                self.compare_with(&empty, scans.map(&adapt), |_, _| Ok(false))?
+            {
+                return Ok(found);
+            }
+            _ = self.table.set(self.tabulate(&mut 0)?.0);
+        }
+        self.compare_with(
+            self.table.get().expect("it has been made"),
+            self.scans()?.map(adapt),
+            goes_on,
+        )
+    }
+
+    fn compare_with(
+        &self,
+        table: &Table<(Id, u64)>,
         scans: impl Iterator<Item = Scan>,
         mut goes_on: impl FnMut(Vec<u8>, Difference) -> Result<bool>,
     ) -> Result<(Option<Present>, u64)> {
         let (mut present, mut count) = (Sorter::new(&self.backup.scratch), 0);
-        let (table, client, selection) = (&self.table, self.client, self.selection);
+        let (client, selection) = (self.client, self.selection);
         thread::scope(|scope| {
             let (sender, findings) = mpsc::sync_channel(4 * MOST_SCANS);
             let readers = Vec::from_iter(scans.map(|mut scan| {
@@ -131,7 +178,7 @@ impl<'a> Wanted<'a> {
                             break;
                         }
                     }
-                    scan.skipped()
+                    (scan.skipped(), scan.confirmed())
                 })
             }));
             drop(sender);
@@ -145,7 +192,12 @@ impl<'a> Wanted<'a> {
                     }
                 }
             }
-            let skipped = readers.into_iter().map(|it| it.join().expect("no thread panics")).sum();
+            let mut skipped = 0;
+            for (unread, confirmed) in
+                readers.into_iter().map(|it| it.join().expect("no thread panics"))
+            {
+                (skipped, count) = (skipped + unread, count + confirmed);
+            }
             let numbers: Numbers = Box::new(present.finish()?);
             Ok((Some(Present { numbers: numbers.peekable(), count }), skipped))
         })
