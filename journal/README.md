@@ -26,7 +26,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | A gateway checks each request against its user, and no secret needs a file | [users](users.md), [secrets-in-pipes](secrets-in-pipes.md) |
 | A blocking pop is a series of ordinary ones | [blocking-pops](blocking-pops.md) |
 | Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [interpreter](interpreter.md), [collections](collections.md), [long-lists](long-lists.md), [small-heads](small-heads.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |
-| A backup is a chain of signed snapshots, and bulk jobs resume | [restore-points](restore-points.md), [backup-indexes](backup-indexes.md), [speed-of-backups](speed-of-backups.md), [appends-in-the-stream](appends-in-the-stream.md), [testing-the-backups-of-0.5.0](testing-the-backups-of-0.5.0.md), [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
+| A backup is a chain of signed snapshots, and bulk jobs resume | [restore-points](restore-points.md), [backup-indexes](backup-indexes.md), [speed-of-backups](speed-of-backups.md), [exports](exports.md), [appends-in-the-stream](appends-in-the-stream.md), [testing-the-backups-of-0.5.0](testing-the-backups-of-0.5.0.md), [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
 | A stream of changes reads the keys that f+1 members list | [change-stream](change-stream.md) |
 | There is one version of the wire, and every release's files are pinned | [one-wire-version](one-wire-version.md), [rolling-upgrades](rolling-upgrades.md), [released-fixtures](released-fixtures.md) |
 | The safety rules have one folder, and the manual is tested | [rules-folder](rules-folder.md), [manual](manual.md), [logging](logging.md), [secrets-in-errors](secrets-in-errors.md) |
@@ -39,7 +39,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Simulation | [simulator](simulator.md), [simulator-on-ballots](simulator-on-ballots.md), [simulator-excuses](simulator-excuses.md), [sweep-failures](sweep-failures.md), [sweep-rotations](sweep-rotations.md), [sweep-transactions](sweep-transactions.md), [final-check-simulator](final-check-simulator.md) |
 | Real processes | [chaos](chaos.md), [calls-during-failures](calls-during-failures.md), [switching-under-load](switching-under-load.md), [restarting-a-gateway](restarting-a-gateway.md), [liars-on-ballots](liars-on-ballots.md), [history-checker](history-checker.md), [careless-operator](careless-operator.md), [independent-check](independent-check.md), [promises-and-tests](promises-and-tests.md), [checks-after-the-switch](checks-after-the-switch.md), [final-check-scripts](final-check-scripts.md), [suites-after-the-fixes-of-0.4.1](suites-after-the-fixes-of-0.4.1.md), [testing-the-gateway-of-0.5.0](testing-the-gateway-of-0.5.0.md), [second-reading-of-0.5.0](second-reading-of-0.5.0.md), [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md), [testing-the-speed-work](testing-the-speed-work.md) |
 | Other tests | [fast-ci](fast-ci.md), [fuzzing](fuzzing.md), [review](review.md), [porting-the-hostile-tests](porting-the-hostile-tests.md), [changed-fault-tests](changed-fault-tests.md), [mutants-on-ballots](mutants-on-ballots.md), [second-reading-of-fault-tests](second-reading-of-fault-tests.md) |
-| Speed | [where-the-time-goes](where-the-time-goes.md), [first-speed-work-of-0.5.0](first-speed-work-of-0.5.0.md), [baseline](baseline.md), [versus-etcd](versus-etcd.md), [get-path](get-path.md), [store-cpu](store-cpu.md), [tuning-the-client](tuning-the-client.md), [tuning-the-replica](tuning-the-replica.md), [batches-on-the-replica](batches-on-the-replica.md), [store-roofline](store-roofline.md), [store-under-puts](store-under-puts.md), [large-store](large-store.md), [figures-of-0.1.0](figures-of-0.1.0.md), [figures-of-0.2.0](figures-of-0.2.0.md), [speed-against-the-release](speed-against-the-release.md), [cost-of-0.3.0](cost-of-0.3.0.md), [cost-of-the-last-fixes](cost-of-the-last-fixes.md), [cost-of-the-stall-fixes](cost-of-the-stall-fixes.md) |
+| Speed | [where-the-time-goes](where-the-time-goes.md), [two-billion-keys](two-billion-keys.md), [first-speed-work-of-0.5.0](first-speed-work-of-0.5.0.md), [baseline](baseline.md), [versus-etcd](versus-etcd.md), [get-path](get-path.md), [store-cpu](store-cpu.md), [tuning-the-client](tuning-the-client.md), [tuning-the-replica](tuning-the-replica.md), [batches-on-the-replica](batches-on-the-replica.md), [store-roofline](store-roofline.md), [store-under-puts](store-under-puts.md), [large-store](large-store.md), [figures-of-0.1.0](figures-of-0.1.0.md), [figures-of-0.2.0](figures-of-0.2.0.md), [speed-against-the-release](speed-against-the-release.md), [cost-of-0.3.0](cost-of-0.3.0.md), [cost-of-the-last-fixes](cost-of-the-last-fixes.md), [cost-of-the-stall-fixes](cost-of-the-stall-fixes.md) |
 
 ## Designs that were replaced
 

@@ -49,11 +49,6 @@ A development build took 0.7 to 1.2 s on the same segments, and 0.2 to 0.4 s onc
 
 ## What is left
 
-An export still reads everything into temporary files before its first line. It is a snapshot with one line for each key, and a line that has been printed can't be taken back when its key changes.
-To stream one, replicas would have to keep replaced values for as long as it runs. `changes --until-now` prints the same lines at once and resumes, but may repeat a key.
-
-So the copy is freed as the export is written. Each round writes it in about the order of the ids, and the export reads it in that order, so a stretch of 4 MiB is punched out once its highest id has been passed.
-An export to a file then needs room for the data once, and not twice, except for long lists.
-A file could instead be written as it is scanned, and mended at the end from an increment. That was not built: pipes would still need the present way, long lists would still wait for their pages, and removing the stale lines rewrites the file.
+An export to a file [writes its lines at once](exports.md). One to a pipe can't, so its copy is freed as it is written. Each round writes that in about the order of the ids, and the export reads it in that order, so a stretch of 4 MiB is punched out once its highest id has been passed.
 
 `DBSIZE` still reads every key.

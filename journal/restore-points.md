@@ -45,7 +45,7 @@ A step is a snapshot's rounds, on lists that leave out the tops below the floor.
 | How do shards agree? | Locks, or files that never replace one another | The latter, since `flock` on a directory is local to each client of NFS |
 | What does a second `backup DIR` do? | Add a point, or refuse as before | It refuses without `--follow`. A script that is run again after a disaster must not change what `restore DIR` gives |
 | How does a restore compare? | A keyed sum for each slot, or a table on disk | The table, at about 100 B a key. A sum can't tell a subset from a foreign key, name the keys to delete, or allow for keys that expire meanwhile |
-| What is a restore's shard? | Some parts, or some slots of the target | Slots, so that each can delete and check alone. Every shard therefore reads the whole backup |
+| What is a restore's shard? | Some parts, or some slots of the target | Slots, so that each can delete and check alone. In another namespace every shard therefore reads the whole backup |
 
 ## The format
 
@@ -83,7 +83,7 @@ It skipped none. Fifteen of its 43 points were restored. In each, the balances a
 ## What is left of the plan
 
 - **Speed** has [its own entry](speed-of-backups.md). A kill in a restore's last check repeats that check.
-- **Exports** still need a temporary copy. [Listing by slot](listing-by-slot.md#what-is-left) says why.
+- **Exports** to a pipe still need a temporary copy. [Their entry](exports.md) says why.
 - **`changes`** gives [only an append's elements](appends-in-the-stream.md) on the command line, and not in the library.
 - **A new data key** still waits for the last rotation, which has no `--shard`. A step stores a key again when a rotation rewrites it.
 - **A new credential** needs a new directory. Each file names its signer, so the format allows a chain to change hands.

@@ -75,3 +75,8 @@ The slow seconds were spread over each step's first round, which read 250,000 to
 - **A restore** is plain puts, a scan that checks them, and two readings of the backup. At f = 1 those three extras are about half as much again as the puts, so 80% is out of reach there unless the check compares listed fingerprints with those that the puts returned, and gets nothing.
   Its one reading thread takes about 7 µs a key, and every shard reads the whole backup twice. That bounds a restore of two billion keys to hours, however many shards run. In the same namespace a shard could skip other slots' ranges, but not their pages.
 - **A step** must read faster than others write. Its first round ran at only 25,000 to 43,000 keys a second here, since the window takes a busy core's delay for a queue, and widens only once rounds stop shrinking.
+
+## Parts by kind
+
+A long list's pages lie in other slots than its head, so a restore's shard could skip no part. A range now writes its plain keys, its heads and its pages to separate parts. A shard of the same namespace reads its own keys and heads, and then all pages, of which it keeps those of its heads.
+The check of long lists reads no index of plain keys. Another namespace has other ids, so there each shard still opens every part, on four threads.

@@ -15,6 +15,7 @@ use super::usage::Watched;
 use super::workload::Workload;
 
 const CLOSED_CONCURRENCY: u32 = 1024;
+const PRELOAD_CONCURRENCY: u32 = 2048;
 const OPEN_CONCURRENCY: u32 = 50_000;
 
 /// Loads a store, checks every answer, and reports speed and cost.
@@ -170,6 +171,7 @@ pub struct Plan {
     pub shard: (u32, u32),
     pub pace: Pace,
     pub concurrency: u32,
+    pub preload_in_flight: usize,
     pub retry: bool,
     pub warmup: Duration,
     pub duration: Duration,
@@ -257,6 +259,10 @@ impl Args {
             shard: self.shard,
             pace,
             concurrency,
+            preload_in_flight: self
+                .concurrency
+                .filter(|_| self.preload == Preload::Only)
+                .unwrap_or(PRELOAD_CONCURRENCY) as usize,
             retry: self.retry,
             warmup: if pace == Pace::Burst { Duration::ZERO } else { self.warmup },
             duration: if pace == Pace::Burst { Duration::ZERO } else { self.duration },

@@ -25,7 +25,6 @@ const BURST_PATIENCE: u64 = 120 * SECOND;
 const CLOSED_TICK: u64 = 20 * MILLISECOND;
 /// In an open loop, each millisecond's operations are due together.
 const OPEN_TICK: u64 = MILLISECOND;
-const PRELOAD_IN_FLIGHT: usize = 2048;
 const PRELOAD_BYTES: usize = 16 << 20;
 /// With `--by-group`, a process lists its own of up to so many keys.
 const MOST_LISTED: u32 = 10_000_000;
@@ -213,12 +212,9 @@ impl Generator {
     ) -> anyhow::Result<bool> {
         let window = match self.plan.address {
             Address::Gateway { pipelines: None, .. } => self.slots,
-            _ => PRELOAD_IN_FLIGHT
-                .max(if self.plan.preload == Preload::Only {
-                    self.plan.concurrency as usize
-                } else {
-                    0
-                })
+            _ => self
+                .plan
+                .preload_in_flight
                 .min(PRELOAD_BYTES / self.plan.data.value_bytes)
                 .div_ceil(self.plan.processes as usize),
         };
