@@ -68,3 +68,7 @@ The question was whether pacing, gathered commits and the homes' shares, which w
 - **Fixed costs still.** The peak takes 3.7 times the limit's cores, and a quarter of it 10 times. The replicas need 13 cores for the quarter and 16 for the whole. Signed batches at the peak now hold 30 writes.
 - **Packets.** The tunnels take as much of a server's time as the replica does. A real network would not, so these latencies overstate a real deployment's.
 - **Bulk writes** are at 11 times the limit, or 3 times with the tunnels. [Each replica's cost for a write](batches-on-the-replica.md) is the cause.
+
+## After hot updates left transactions: 0daaf3d8
+
+The question is whether a hot key's update, now one plain write at its home, ends the failures of the skewed peak, and what gives way next. The set of machines is the same as above.
