@@ -5,9 +5,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Lost data, wrong answers and security
 
-| | Bug | Shown by | Tried so far |
-|---|---|---|---|
-| Salvage | A salvage can bring back a dropped key, even if one to f honest members have a disk from after its delete. With none, [no design helps](what-no-design-prevents.md). The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-member/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
+None is known.
 
 ## Stalls and limits that don't hold
 
@@ -64,6 +62,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs), [known_issue_records_do_not_return_when_errors_pass_after_a_rescue](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
 | D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-member/tests/hostile/mutual_merges.rs) |
 | K14 | Liars, lost disks and old disks that together pass 2f can lose writes. So can a wrong override, and a wrong `--assume-newest` forks the map | [false-override-loses-writes](bugs/false-override-loses-writes.md), [known_issue_vouching_for_old_disks_loses_a_write](../crates/quorate/tests/commands/restored.rs), [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
+| | A salvage waits for the operator's verdict on a key that one member holds and another says it has dropped. A wrong verdict brings the key back or loses it | [doubted-keys](doubted-keys.md), and [its test](../crates/quorate-member/tests/hostile/drops.rs) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that has rebooted onto an old disk which it can't detect. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-member/tests/hostile/mutual_merges.rs), [known_issue_a_liar_forces_a_merge_and_then_ignores_it](../crates/quorate-member/tests/hostile/mutual_merges.rs) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-member/tests/hostile/credentials/merges.rs) shows it |

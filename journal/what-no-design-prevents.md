@@ -38,7 +38,7 @@ Nothing refutes it, since a liar can start on an old disk too, and clients keep 
 But the known issue is wider: it holds while *at most f* honest members have such a disk. For one to f there is a design, in which members keep [each other's signed digests of live keys](bugs/salvage-erases-the-last-copy.md#why-a-dropped-key-can-still-return) and drop only under those.
 It would cost each member a filter of all keys for each peer, which is 2.5 GB at 2 billion keys and ten bits each, renewed before every drop. False positives would still let about 1% return. It was not built.
 
-**Verdict: it stands for no such disk.** The case of one to f stays a known issue, and is the only wrong answer among them.
+**Verdict: it stands for no such disk.** The case of one to f was the only wrong answer among the known issues. A salvage now [waits for a verdict](doubted-keys.md) there.
 
 ## An expired credential's write is planted (K19)
 

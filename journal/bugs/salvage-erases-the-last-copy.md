@@ -31,9 +31,9 @@ The first replaces a test that had the same set-up and demanded the loss. `a_sal
 
 **What is left.** On real processes, the key came back beside one intact member and one, two or three old copies, and stayed deleted beside two intact members. With three old copies, the intact member lacked it and showed as `stale` until `cluster restore`.
 
-## Why a dropped key can still return
+## Why a dropped key could still return
 
-This holds only for the evidence that stores keep today. A signed digest of the live keys has not been tried, so the bug stays open.
+This holds only for the evidence that stores keep today. A salvage now [waits for a verdict](../doubted-keys.md) on such a key.
 
 A later attempt wrote the two histories out. A has an old copy with the value V, B and C are empty, and D is the only member that claims to be intact.
 
@@ -44,7 +44,7 @@ A later attempt wrote the two histories out. A has an old copy with the value V,
 | What D shows | No such key, and a real certificate of a horizon above V | The same |
 
 An endorsement names ballots and a time, and no key, so the certificates are alike. Nobody else has anything from after the copy. Whatever the salvage does is wrong in one history, and losing a saved value is the worse error.
-`a_salvage_keeps_a_last_copy_that_one_member_calls_dropped` and `known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped` have the same set-up and opposite verdicts, so one of them must fail.
+Two tests had the same set-up and opposite verdicts, so one of them had to fail.
 
 Only other evidence could help, and it would have to be made before the disks are lost.
 

@@ -22,3 +22,5 @@ A salvage that is signed offline can't look, and has only the text. A liar can c
 **Tests.** `a_salvage_asks_before_it_takes_dropped_keys_from_an_old_copy`, `a_salvage_gives_up_no_leftovers_on_one_members_word` and `a_restore_does_not_hide_that_keys_were_dropped_before_their_slots_moved` failed before the fix.
 
 **Cost.** Two more rounds in the command.
+
+**Since then** the servers find such keys themselves, and [wait for a verdict](../doubted-keys.md). The command's own check is gone.

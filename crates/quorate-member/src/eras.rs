@@ -175,6 +175,7 @@ impl<S: Storage> Replica<S> {
                 | Cause::Unclaimed(_)
                 | Cause::Unverified(_)
                 | Cause::Disputed(..)
+                | Cause::Doubted(_)
                 | Cause::Closed => Holdup::Peers,
             })
         };

@@ -175,6 +175,19 @@ pub enum Remedy {
     /// It may merge from every other member, however many have lost their disks. A saved write of
     /// which no honest member has a copy left is then gone for good.
     Salvage,
+    /// The same, with a verdict on the keys that it would otherwise wait over.
+    SalvageWith(Verdict),
+}
+
+/// What a salvage does with a [doubted](crate::rules::pass::witnesses) key: one member holds it, and another says
+/// that it was deleted and dropped.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Verdict {
+    /// A key that any of these has dropped stays deleted. If one of them lies, the key is lost.
+    #[borsh(deserialize_with = "bounded::list::<MAX_NODES, _>")]
+    pub trusted: Vec<NodeId>,
+    /// Whether the other doubted keys keep their values. Any that was deleted then returns.
+    pub keeps_the_rest: bool,
 }
 
 /// A remedy for one wait of one replica, which the operator signs.

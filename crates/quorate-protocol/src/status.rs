@@ -131,6 +131,9 @@ pub struct Wait {
     /// Whether more than f members are lost, or swapped in and not yet merged, so that it refuses
     /// to merge from every member.
     pub needs_salvage: bool,
+    /// The members that say they have dropped keys which others hold. Its salvage waits for a verdict on those keys.
+    #[borsh(deserialize_with = "bounded::list::<MAX_PEERS, _>")]
+    pub witnesses: Vec<NodeId>,
 }
 
 /// A namespace whose merge, watermark or horizon has not moved for much longer than is usual.
@@ -170,6 +173,8 @@ pub enum Cause {
     Disputed(Id, #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
     /// The namespace is closed until its owner reopens it. That matters more than any watermark.
     Closed,
+    /// A salvage has found keys that some members hold, and that these say were deleted and dropped.
+    Doubted(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
 }
 
 /// How far a replica has followed one peer.

@@ -263,8 +263,15 @@ mod tests {
             health.ready().is_ok()
         };
         let (missing, lost) = Default::default();
-        let wait =
-            Wait { ticket: 7, needed: 1, missing, lost, may_vouch: false, needs_salvage: false };
+        let wait = Wait {
+            ticket: 7,
+            needed: 1,
+            missing,
+            lost,
+            may_vouch: false,
+            needs_salvage: false,
+            witnesses: Vec::new(),
+        };
         assert!(is_ready(None) && !is_ready(Some(wait)));
     }
 }

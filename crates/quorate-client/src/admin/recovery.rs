@@ -67,8 +67,6 @@ pub struct Inventory {
     /// Whether 2f+1 members that are not ahead have merged, in each namespace in which any is ahead. Every quorum
     /// then has an honest one of those, which lacks no delete from before the oldest copy.
     pub outweighs_those_ahead: bool,
-    /// Whether any member says that it may have dropped keys.
-    pub has_dropped: bool,
 }
 
 impl Inventory {
@@ -128,8 +126,7 @@ impl Admin {
         others: &[Namespace],
         timeout: Duration,
     ) -> Result<Inventory, Error> {
-        let (namespaces, registers, floors, silent, outdated, ahead, has_dropped) =
-            Default::default();
+        let (namespaces, registers, floors, silent, outdated, ahead) = Default::default();
         let mut found = Inventory {
             group,
             namespaces,
@@ -141,7 +138,6 @@ impl Admin {
             outdated,
             ahead,
             outweighs_those_ahead: true,
-            has_dropped,
         };
         others.iter().for_each(|namespace| found.add_with_register(*namespace));
         self.list_namespaces(&mut found, timeout)?;
@@ -173,7 +169,6 @@ impl Admin {
                 found
                     .outdated
                     .extend(copies().filter(|it| it.1.watermark < horizon).map(|it| it.0));
-                found.has_dropped |= copies().any(|(_, it)| it.ripe > Ballot::ZERO);
                 found.floors.extend(copies().map(|(_, it)| (*namespace, it.watermark)).min());
             }
         }

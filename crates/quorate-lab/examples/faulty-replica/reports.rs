@@ -19,8 +19,15 @@ impl Fault for AsksForSalvage {
             let missing = Vec::from_iter(scene.replica.map().nodes.keys().copied().skip(1));
             let (lost, may_vouch, needs_salvage) = (missing[..2].to_vec(), false, true);
             status.seconds_left = None;
-            status.wait =
-                Some(Wait { ticket: 7, needed: 3, missing, lost, may_vouch, needs_salvage });
+            status.wait = Some(Wait {
+                ticket: 7,
+                needed: 3,
+                missing,
+                lost,
+                may_vouch,
+                needs_salvage,
+                witnesses: Vec::new(),
+            });
             lied();
         }
     }

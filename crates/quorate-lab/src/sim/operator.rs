@@ -9,7 +9,7 @@ use quorate_protocol::credential::{Admission, Credential, Grant, Holder, Revocat
 use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::era::{Charter, EraCertificate};
-use quorate_protocol::incarnation::{Emergency, Override, Remedy};
+use quorate_protocol::incarnation::{Emergency, Override, Remedy, Verdict};
 use quorate_protocol::map::{GroupId, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Reports};
 use quorate_protocol::record::Namespace;
@@ -301,6 +301,11 @@ impl World {
         drop(groups);
         let remedy = match self.env.below(4) {
             3 if self.nemesis.over && may_salvage => Remedy::Salvage,
+            // Only a right verdict keeps the promises, so the operator knows which witnesses lie.
+            _ if !wait.witnesses.is_empty() => {
+                let trusted = self.operator.map().nodes.keys().copied().filter(|it| !lies(it));
+                Remedy::SalvageWith(Verdict { trusted: trusted.collect(), keeps_the_rest: true })
+            }
             0 if impatient && intact => Remedy::Vouch,
             1 if impatient && !faulty.is_empty() => Remedy::Declare(faulty),
             2 if impatient => {
@@ -319,7 +324,7 @@ impl World {
         let request = match remedy {
             Remedy::Vouch => VOUCH,
             Remedy::Declare(_) => DECLARE,
-            Remedy::Salvage => SALVAGE,
+            Remedy::Salvage | Remedy::SalvageWith(_) => SALVAGE,
         };
         let group = self.server(node.0 as usize).group;
         match &remedy {

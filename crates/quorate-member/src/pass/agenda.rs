@@ -1,6 +1,6 @@
 //! When each of a namespace's unsettled keys is looked up. A mistake here can only make a pass slow.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::api::Settings;
 use quorate_protocol::record::Id;
@@ -43,6 +43,8 @@ pub(super) struct Agenda {
     lost: Option<(Id, Vec<usize>)>,
     /// One that had no current candidate in its last lookup, which needed every member, and those that disagreed.
     disputed: Option<(Id, BTreeSet<usize>)>,
+    /// Each witness against a doubted key, with the last such key.
+    witnesses: BTreeMap<usize, Id>,
     /// Whether the last lookup was of fresh keys.
     was_fresh: bool,
 }
@@ -58,6 +60,7 @@ impl Agenda {
             offered,
             lost: None,
             disputed: None,
+            witnesses: BTreeMap::new(),
             was_fresh: false,
         }
     }
@@ -135,6 +138,7 @@ impl Agenda {
         self.offered.remove(id);
         self.note_losers(*id, None);
         self.note_dispute(*id, None);
+        self.note_witnesses(*id, &[]);
     }
 
     /// Notes the members that have lost a key, if they are more than f.
@@ -146,6 +150,15 @@ impl Agenda {
     pub(super) fn note_dispute(&mut self, id: Id, members: Option<BTreeSet<usize>>) {
         let other = self.disputed.take().filter(|it| it.0 != id);
         self.disputed = members.map(|members| (id, members)).or(other);
+    }
+
+    pub(super) fn note_witnesses(&mut self, id: Id, members: &[usize]) {
+        self.witnesses.retain(|_, doubted| *doubted != id);
+        self.witnesses.extend(members.iter().map(|member| (*member, id)));
+    }
+
+    pub(super) fn witnesses(&self) -> impl Iterator<Item = usize> {
+        self.witnesses.keys().copied()
     }
 
     pub(super) fn disputed(&self) -> Option<&(Id, BTreeSet<usize>)> {

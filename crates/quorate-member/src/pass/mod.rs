@@ -465,7 +465,7 @@ impl Passes {
     /// The one that best shows what the replica waits for. One that needs the operator goes first.
     pub fn most_stuck(&self) -> Option<Namespace> {
         let merging = self.namespaces.iter().filter(|it| !it.has_resumed());
-        merging.min_by_key(|it| !it.has_lost_key()).map(|it| it.books().namespace())
+        merging.min_by_key(|it| !it.needs_operator()).map(|it| it.books().namespace())
     }
 
     /// Whether there are any.
@@ -516,6 +516,9 @@ impl Passes {
             }
             Remedy::Vouch => return false,
             Remedy::Salvage => view.allowances.is_salvage = true,
+            Remedy::SalvageWith(verdict) => {
+                (view.allowances.is_salvage, view.allowances.verdict) = (true, verdict.clone())
+            }
             Remedy::Declare(nodes) => {
                 let members = nodes.iter().filter_map(|node| view.member(*node));
                 let all =

@@ -35,6 +35,8 @@ struct Tally {
     needed: usize,
     missing: Vec<NodeId>,
     lost: Vec<NodeId>,
+    /// Those whose word a salvage waits over.
+    witnesses: Vec<NodeId>,
     /// Whether it has merged from every other member, each after all had been fenced.
     has_everyone: bool,
 }
@@ -261,6 +263,7 @@ impl<S: Storage> Replica<S> {
         let others = || duty.members().filter(|member| *member != duty.node);
         let spare = others().count() - self.state.map.quorum();
         let (missing, lost) = match cause {
+            Cause::Doubted(witnesses) => return Some(Tally { witnesses, ..Tally::default() }),
             Cause::Following(missing)
             | Cause::Unverified(missing)
             | Cause::Disputed(_, missing) => (missing, Vec::new()),
@@ -273,7 +276,7 @@ impl<S: Storage> Replica<S> {
             needed: missing.len().saturating_sub(spare),
             missing,
             lost,
-            has_everyone: false,
+            ..Tally::default()
         })
     }
 
@@ -301,6 +304,7 @@ impl<S: Storage> Replica<S> {
             lost: union(|tally| &tally.lost),
             may_vouch: self.may_vouch(),
             needs_salvage: open.iter().any(|tally| self.needs_salvage(tally)),
+            witnesses: union(|tally| &tally.witnesses),
         })
     }
 

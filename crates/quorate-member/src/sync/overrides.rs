@@ -9,7 +9,7 @@ use super::peers::Follower;
 use crate::{Outcome, Replica};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::{Fact, Topic};
-use quorate_protocol::incarnation::{Condition, Override, Remedy};
+use quorate_protocol::incarnation::{Condition, Override, Remedy, Verdict};
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::wire::Refusal;
@@ -25,6 +25,8 @@ pub(super) struct Overrides {
     is_vouch: bool,
     /// Whether it has let the replica merge from what is left.
     pub(super) is_salvage: bool,
+    /// What it has said of the keys that the salvage finds doubted.
+    verdict: Verdict,
     /// Whether the replica has since asked the other groups for their [leftovers](super::leftovers).
     pub(super) has_asked_donors: bool,
 }
@@ -88,6 +90,10 @@ impl<S: Storage> Replica<S> {
                 overrides.is_salvage = true;
                 self.choose_sessions();
             }
+            Remedy::SalvageWith(verdict) if applies => {
+                (overrides.is_salvage, overrides.verdict) = (true, verdict);
+                self.choose_sessions();
+            }
             Remedy::Declare(faulty) if applies => {
                 let mut declared = overrides.declared.clone();
                 declared.extend(faulty);
@@ -109,7 +115,7 @@ impl<S: Storage> Replica<S> {
 
     /// Passes forget their overrides with each merge, and one wait may have several.
     pub(super) fn share_overrides(&mut self) {
-        let Overrides { declared, is_vouch, is_salvage, .. } = &self.peers.overrides;
+        let Overrides { declared, is_vouch, is_salvage, verdict, .. } = &self.peers.overrides;
         if declared.is_empty() && !is_vouch && !is_salvage || self.check_incarnated().is_err() {
             return;
         }
@@ -123,7 +129,7 @@ impl<S: Storage> Replica<S> {
             let remedies = [
                 (!declared.is_empty()).then(|| Remedy::Declare(declared.iter().copied().collect())),
                 (*is_vouch && !set.duty.role.is_outside()).then_some(Remedy::Vouch),
-                may_salvage.then_some(Remedy::Salvage),
+                may_salvage.then(|| Remedy::SalvageWith(verdict.clone())),
             ];
             remedies.iter().flatten().for_each(|remedy| _ = set.passes.apply_override(remedy));
         }

@@ -8,11 +8,13 @@ use quorate_engine::client::{Decision, Operation, Replacement, Write};
 use quorate_member::{Machine, Origin, Tuning};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::formats::bounds::Ceiling;
+use quorate_protocol::formats::bounds::{Ceiling, State};
 use quorate_protocol::formats::horizon::Certificates;
-use quorate_protocol::incarnation::Remedy;
+use quorate_protocol::incarnation::{Remedy, Verdict};
+use quorate_protocol::map::NodeId;
 use quorate_protocol::placement::{proceed, revise};
 use quorate_protocol::status::Cause;
+use quorate_protocol::storage::writes::{Change, Update};
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -277,4 +279,44 @@ fn a_salvage_with_no_honest_disk_from_after_a_delete_cannot_know_of_it() {
         group.run(LONG_AGO);
         assert_eq!(join(group).perform(1, Operation::Get), Some("saved".into()));
     }
+}
+
+/// Member 0 has an old copy of keys 1 and 2, and member 3 claims to be intact. Either key 1 was deleted and member 3 is
+/// honest, or key 2 was, and member 3 has swapped the two on its disk. The salvage sees the same in both runs.
+#[test]
+fn a_salvage_waits_alike_for_a_dropped_key_and_for_a_last_copy_that_a_liar_hides() {
+    let waits = [false, true].map(|lies| {
+        let mut wired = join(Group::tuned(tuning()));
+        [1, 2].into_iter().for_each(|key| _ = wired.perform(key, Operation::put("saved".into())));
+        wired.run(SECOND);
+        let old = wired.group.disks[0].copy();
+        wired.perform(if lies { 2 } else { 1 }, dying(0));
+        wired.run(5 * GRACE);
+        let mut group = wired.group;
+        let claimed = group.disks[3].copy();
+        if lies {
+            let [first, second] = [1, 2].map(|key| group.writer(1).key_of(key));
+            let keys = vec![(first.id, Change::Top(None, State::Final))];
+            let updates = vec![(first.namespace, Update { keys, dead: None })];
+            claimed.commit(&Commit { updates, ..Commit::default() });
+            claimed.plant(old.top(&second).unwrap());
+        }
+        group.restore(vec![old, Default::default(), Default::default(), claimed], Origin::Own);
+        group.run(LONG_AGO);
+        let stored = [0, 3].map(|member| [1, 2].map(|key| held(&group, member, key).is_some()));
+        assert_eq!(stored, [[true, true], [false, true]]);
+        (0..4).for_each(|member| end_wait(&mut group, member, Remedy::Salvage));
+        group.run(LONG_AGO);
+        let wait = |member: usize| group.replicas[member].status().wait.map(|it| it.witnesses);
+        let waits = [0, 1, 2].map(wait);
+
+        let trusted = Vec::from_iter((!lies).then(|| group.node(3)));
+        let remedy = Remedy::SalvageWith(Verdict { trusted, keeps_the_rest: lies });
+        (0..4).for_each(|member| end_wait(&mut group, member, remedy.clone()));
+        group.run(LONG_AGO);
+        assert_eq!(join(group).perform(1, Operation::Get), lies.then(|| "saved".into()));
+        waits
+    });
+    assert_eq!(waits[0], waits[1]);
+    assert!(waits[0].iter().all(|it| it.as_deref() == Some(&[NodeId(3)])), "{waits:?}");
 }

@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use super::quorum::Faults;
 use super::tally::{Answer, Tally, agrees};
 use crate::formats::ballot::{Ballot, Rank};
-use crate::formats::bounds::{Bounds, State};
-use crate::incarnation::Condition;
+use crate::formats::bounds::{Bounds, Horizon, State};
+use crate::formats::write::DiscardTime;
+use crate::incarnation::{Condition, Verdict};
 use crate::record::Fingerprint;
 
 /// Whose word a pass takes.
@@ -43,6 +44,8 @@ pub struct Allowances {
     pub declared: Vec<usize>,
     /// It may merge from everyone, however many disks are lost.
     pub is_salvage: bool,
+    /// What it does with the keys that a salvage finds doubted.
+    pub verdict: Verdict,
 }
 
 impl Allowances {
@@ -163,6 +166,23 @@ pub fn is_salvaged(tally: &Tally, lost: &[usize], candidate: Rank) -> bool {
     !lost.is_empty()
         && intact.peek().is_some()
         && intact.all(|it| (it.top.fingerprint, it.state) == (candidate.fingerprint, State::Final))
+}
+
+/// The *witnesses* against a write in a salvage, which is then *doubted*. Those are the members that lack its key,
+/// and say that their watermark and ripe horizon have passed it. `absences` has that claim of each intact one.
+///
+/// If a witness is honest, the write is dead. If it lies, this may be the last copy of a live key. Nothing on the
+/// disks shows which, unless the watermarks of f+1 holders have passed the claim, or the write has expired anyway.
+pub fn witnesses(
+    tally: &Tally,
+    absences: &[(usize, Horizon)],
+    write: Rank,
+    discard: Option<DiscardTime>,
+) -> Vec<usize> {
+    let testifies = |(_, dropped): &&(usize, Horizon)| {
+        tally.reach(write) < dropped.ballot && discard.is_none_or(|it| dropped.clock < it.time())
+    };
+    absences.iter().filter(testifies).map(|(member, _)| *member).collect()
 }
 
 /// Whether a current candidate may take the place of an open top. That may yet be chosen, unless the

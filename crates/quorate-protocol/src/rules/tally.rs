@@ -150,7 +150,7 @@ impl Tally {
 
     /// The candidate's ballot, or the watermark that f+1 of its holders have reached if that is higher.
     /// No other write above the candidate and below its reach can ever be chosen.
-    fn reach(&self, candidate: Rank) -> Ballot {
+    pub(super) fn reach(&self, candidate: Rank) -> Ballot {
         self.watermark_of(candidate.fingerprint).max(candidate.ballot)
     }
 

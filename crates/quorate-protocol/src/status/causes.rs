@@ -8,7 +8,7 @@ pub const WHY_CLOSED: &str = "a group's disks were restored or salvaged, and its
 
 impl Cause {
     /// Every [label](Cause::label).
-    pub const LABELS: [&str; 10] = [
+    pub const LABELS: [&str; 11] = [
         "undecided",
         "disk_full",
         "comparing",
@@ -19,6 +19,7 @@ impl Cause {
         "unverified",
         "disputed",
         "closed",
+        "doubted",
     ];
 
     /// Its name in metrics and JSON.
@@ -34,6 +35,7 @@ impl Cause {
             unverified,
             disputed,
             closed,
+            doubted,
         ] = Self::LABELS;
         match self {
             Self::Undecided(_) => undecided,
@@ -46,12 +48,13 @@ impl Cause {
             Self::Unverified(_) => unverified,
             Self::Disputed(..) => disputed,
             Self::Closed => closed,
+            Self::Doubted(_) => doubted,
         }
     }
 
     /// Whether it names this member.
     pub fn names(&self, node: NodeId) -> bool {
-        matches!(self, Self::Following(all) | Self::Lost(all) | Self::Unclaimed(all) | Self::Unverified(all) | Self::Disputed(_, all) if all.contains(&node))
+        matches!(self, Self::Following(all) | Self::Lost(all) | Self::Unclaimed(all) | Self::Unverified(all) | Self::Disputed(_, all) | Self::Doubted(all) if all.contains(&node))
     }
 
     /// What `map` calls the members that it names.
@@ -78,6 +81,7 @@ impl Cause {
             Self::Unclaimed(_) => format!("it has not been reached by {servers}"),
             Self::Unverified(_) => format!("nothing proves the horizon, ceiling or restore shown by {servers}. Finish any restore, and start every server. If a merge still waits, name them to `quorate declare`"),
             Self::Disputed(id, _) => format!("too few members vote, and they disagree about key {id}. Find out which of {servers} lie or have gone back to an old disk, and name those to `quorate declare`"),
+            Self::Doubted(_) => format!("a salvage has found keys that {servers} would have deleted and dropped, and only the operator can say whether to believe that"),
             Self::Suspended => "a change of servers has not ended, or a server that was declared faulty has not been replaced. If it is back, run `quorate undeclare`. If the group has just been restored, run `quorate cluster restore` again".into(),
         }
     }

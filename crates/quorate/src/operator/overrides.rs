@@ -7,12 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use quorate_client::admin::{Admin, Answers, Inventory, Problem, recorded_namespaces};
+use quorate_client::admin::{Admin, Answers, Problem, recorded_namespaces};
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
-use quorate_protocol::incarnation::{Emergency, Override, Remedy};
-use quorate_protocol::map::{GroupId, Map, NodeId, SLOTS};
+use quorate_protocol::incarnation::{Emergency, Override, Remedy, Verdict};
+use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
 
 use super::emergencies::Held;
@@ -76,7 +76,10 @@ pub(crate) struct Salvage {
     /// Accept that a saved write is gone for good if no honest member has a copy left
     #[arg(long)]
     accept_loss: bool,
-    /// Go on though a server holds an old copy, and accept that the keys deleted since may return
+    /// Take these servers' word that a key was deleted, though another holds it. If one lies, such keys are lost
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    trust: Vec<String>,
+    /// Keep a key that a server holds, though others say that it was deleted. If they are right, it returns
     #[arg(long)]
     accept_deleted_keys: bool,
 }
@@ -156,59 +159,28 @@ impl Salvage {
             self.accept_loss,
             "salvaging lets a group vote on what its members have left, although more than f have \
              lost their disks. A saved write of which no honest member has a copy is then gone for \
-             good, and its key reads as older or absent. A key that was deleted over a grace ago can \
-             come back, from an old copy or a lying server. First restart each server that runs on \
+             good, and its key reads as older or absent. So a deleted key comes back if all the \
+             disks that are left date from before its delete. First restart each server that runs on \
              the wrong data_dir, or whose volume is not mounted. To go on, add --accept-loss"
         );
         self.recipients.issue_after(
             json,
-            |_| Ok(Remedy::Salvage),
+            |map| {
+                let trusted = self.trust.iter().map(|name| find(map, name));
+                let trusted: BTreeSet<NodeId> = trusted.collect::<Result<_, _>>()?;
+                let (trusted, keeps_the_rest) = (Vec::from_iter(trusted), self.accept_deleted_keys);
+                Ok(Remedy::SalvageWith(Verdict { trusted, keeps_the_rest }))
+            },
             |admin, key, group| {
                 let record = self.recipients.home.recoveries_file();
                 let others = recorded_namespaces(&record)?;
                 let mut inventory = admin.inventory(group, &others, ERA_PATIENCE)?;
-                let holders = holders_of_dropped_keys(admin, group, &inventory);
-                ensure!(
-                    holders.is_empty() || self.accept_deleted_keys,
-                    "nothing was done, since {} may hold keys that were deleted later, and too few \
-                 members are left to prove that. If you trust the members that are intact, stop \
-                 those of group {group} that are named here, and start them on empty disks. To go \
-                 on, add --accept-deleted-keys: such keys then return",
-                    names(admin.map(), holders).join(", ")
-                );
                 admin.begin_salvage(&mut inventory, (key, &record), ERA_PATIENCE)?;
                 super::restore::note_closed(&inventory);
                 Ok(())
             },
         )
     }
-}
-
-/// The servers whose old copies would bring dropped keys back, since no f+1 members can show that those are gone.
-fn holders_of_dropped_keys(admin: &mut Admin, group: GroupId, found: &Inventory) -> Vec<NodeId> {
-    let usages = admin.usage(None, PATIENCE);
-    let is_empty =
-        |node| matches!(usages.get(node), Some(Ok(all)) if all.iter().all(|it| it.keys == 0));
-    let (statuses, map) = (admin.statuses(PATIENCE), admin.map());
-    let (mut intact, mut holders) = (0, Vec::new());
-    for (node, Status { standing, .. }) in
-        statuses.iter().filter_map(|(node, it)| Some((node, it.as_ref().ok()?)))
-    {
-        let is_member = map.layout.members(group).contains(node);
-        // One with an earlier map has yet to find that it has leftovers.
-        let is_donor = standing.epoch < map.epoch()
-            || standing.leftovers.iter().any(|held| {
-                (0..SLOTS).any(|slot| held.contains(slot) && map.layout.slots[slot] == group)
-            });
-        let may_be_outdated =
-            found.outdated.contains(node) || found.ahead.iter().any(|it| it != node);
-        if is_member && standing.condition != Condition::Lost && !may_be_outdated {
-            intact += 1;
-        } else if (is_member || is_donor) && !is_empty(node) {
-            holders.push(*node);
-        }
-    }
-    if found.has_dropped && intact <= map.faults() { holders } else { Vec::new() }
 }
 
 impl Recipients {
@@ -236,8 +208,9 @@ impl Recipients {
             Signed::new(&map.cluster, &key, Override { node, ticket, remedy: remedy.clone() })
         };
         let faulty = if let Remedy::Declare(faulty) = &remedy { &faulty[..] } else { &[] };
+        let salvages = matches!(remedy, Remedy::SalvageWith(_));
         if let (Some(ticket), Some(path), Some(&node)) = (self.ticket, &self.out, nodes.first()) {
-            if remedy == Remedy::Salvage {
+            if salvages {
                 note(
                     "this closes no namespace, so revoked credentials could get in. Stop the members \
                      and run `quorate mark-restored` on each before you take their tickets. Once the \
@@ -265,7 +238,7 @@ impl Recipients {
         let who = self.server.as_deref().unwrap_or("the group");
         ensure!(!waits.is_empty(), "{who} is not waiting for peers");
         ensure!(
-            remedy != Remedy::Salvage || waits.iter().any(|(_, wait)| wait.needs_salvage),
+            !salvages || waits.iter().any(|(_, wait)| asks_for_salvage(wait)),
             "{who} does not wait because of lost disks; `quorate cluster status` says why it waits"
         );
         if let Some(group) = map.layouts().find_map(|layout| layout.group_with(waits[0].0)) {
@@ -347,6 +320,11 @@ fn deliver(mut admin: Admin, (emergencies, orders): Orders, json: bool) -> anyho
     Ok(Exit::Success)
 }
 
+/// Whether only a `salvage`, or a second one with a verdict, would end the wait.
+fn asks_for_salvage(wait: &Wait) -> bool {
+    wait.needs_salvage || !wait.witnesses.is_empty()
+}
+
 /// [`advise`], but a salvage can lose writes, so it is advised only on the word of f+1 members.
 pub(crate) fn advise_if_borne_out<'a>(
     map: &Map,
@@ -356,10 +334,10 @@ pub(crate) fn advise_if_borne_out<'a>(
 ) -> String {
     let agrees = |status: &&Status| {
         status.standing.condition == Condition::Lost
-            || status.wait.as_ref().is_some_and(|wait| wait.needs_salvage)
+            || status.wait.as_ref().is_some_and(asks_for_salvage)
     };
     let mates: BTreeSet<NodeId> = map.mates(node).chain([node]).collect();
-    if wait.needs_salvage
+    if asks_for_salvage(wait)
         && mates.iter().filter_map(&report_of).filter(agrees).count() <= map.faults()
     {
         return "it says that more than f members have lost their disks, but too few others bear \
@@ -367,7 +345,7 @@ pub(crate) fn advise_if_borne_out<'a>(
             .into();
     }
     let is_held = |it: &Status| it.standing.is_restored && it.standing.is_voting();
-    if !wait.needs_salvage && report_of(&node).is_some_and(is_held) {
+    if !asks_for_salvage(wait) && report_of(&node).is_some_and(is_held) {
         return "a namespace needs a writer, and none is served before `quorate cluster restore`"
             .into();
     }
@@ -388,6 +366,17 @@ pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
              that, `quorate salvage --group {group}` merges what the members have left, which can \
              lose saved writes",
             if may_be_new { unformatted } else { "" }
+        );
+    }
+    if !wait.witnesses.is_empty() {
+        let (salvage, witnesses) = (
+            format!("quorate salvage --group {group} --accept-loss"),
+            names(map, wait.witnesses.iter().copied()).join(","),
+        );
+        return format!(
+            "either those keys were deleted, or a liar hides their last copies. `{salvage} --trust \
+             {witnesses}` keeps them deleted, so name only servers that you know to be honest. \
+             `{salvage} --accept-deleted-keys` keeps their values, which each owner should then check"
         );
     }
     let mut advice = format!(
@@ -412,7 +401,7 @@ pub(crate) fn advise_group(
 ) -> Option<String> {
     let is_awaited = |id: &NodeId| waits.iter().any(|wait| wait.missing.contains(id));
     let fits = waits.len() > map.faults()
-        && !waits.iter().any(|wait| wait.needs_salvage)
+        && !waits.iter().any(|wait| asks_for_salvage(wait))
         && (1..=map.faults()).contains(&down.len())
         && down.iter().all(is_awaited);
     let down = names(map, down.iter().copied());

@@ -133,6 +133,12 @@ pub(crate) fn names(map: &Map, ids: impl IntoIterator<Item = NodeId>) -> Vec<Str
 /// What a merging replica waits for.
 pub(crate) fn describe_wait(map: &Map, wait: &Wait) -> String {
     let list = |ids: &[NodeId]| names(map, ids.iter().copied()).join(", ");
+    if !wait.witnesses.is_empty() {
+        return format!(
+            "needs a verdict on keys that others hold, and that were deleted according to {}",
+            list(&wait.witnesses)
+        );
+    }
     let mut text = format!("needs {}", count(wait.needed as usize, "more voting peer"));
     if !wait.missing.is_empty() {
         text += &format!(" among {}", list(&wait.missing));

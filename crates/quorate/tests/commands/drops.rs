@@ -151,21 +151,26 @@ fn copies_from_both_sides_of_a_drop_bring_no_key_back() {
     assert_every_other_is_left(&dev);
 }
 
-/// Repeats a salvage until the servers have heard of each other. It must then name the one with the old copy.
-fn assert_asks_for_consent(dev: &Dev, salvage: &str, old: &NodeEntry) {
-    eventually("all answer", || {
-        let report = dev.run("status --json").json();
-        report["nodes"].as_array().unwrap().iter().all(|it| it["records"].is_u64())
-    });
+/// Repeats a salvage until the servers wait for a verdict on the word of `witness`.
+fn assert_awaits_verdict(dev: &Dev, salvage: &str, witness: &NodeEntry) {
     eventually("it asks", || {
-        let ran = dev.run(salvage);
-        assert_ne!(ran.code, 0, "it did not ask");
-        ran.stderr.contains("--accept-deleted-keys") && ran.stderr.contains(&old.name)
+        dev.run(salvage);
+        let status = dev.run("cluster status --strict");
+        assert_ne!(status.code, 0, "it did not ask");
+        String::from_utf8_lossy(&status.stdout).contains(&format!("--trust {}`", witness.name))
     });
 }
 
-#[test]
-fn a_salvage_asks_before_it_takes_dropped_keys_from_an_old_copy() {
+fn salvage_until_healthy(dev: &Dev, salvage: &str) {
+    eventually("it is salvaged", || {
+        dev.run(salvage);
+        dev.run("cluster status --strict").code == 0
+    });
+    dev.reopen();
+}
+
+/// Node 0 is on a copy from before every other key was dropped, node 3 is intact, and the rest are empty.
+fn salvage_beside_an_old_copy() -> (Dev, Vec<NodeEntry>, Vec<Background>) {
     let (mut dev, client) = start();
     put_all(&client);
     with_disks(&mut dev, |_, node| copy(node));
@@ -174,18 +179,27 @@ fn a_salvage_asks_before_it_takes_dropped_keys_from_an_old_copy() {
     let nodes = dev.manifest().nodes;
     restore(&nodes[0]);
     nodes[1..3].iter().for_each(|node| empty(&node.data_dir));
-    let mut running = Vec::from_iter(nodes.iter().map(|node| dev.restart(node)));
+    let running = Vec::from_iter(nodes.iter().map(|node| dev.restart(node)));
     dev.run("salvage --group 0").fails(2, "deleted");
-    assert_asks_for_consent(&dev, "salvage --group 0 --accept-loss", &nodes[0]);
+    assert_awaits_verdict(&dev, "salvage --group 0 --accept-loss", &nodes[3]);
+    (dev, nodes, running)
+}
 
+#[test]
+fn a_salvage_asks_before_it_takes_dropped_keys_from_an_old_copy() {
+    let (dev, nodes, mut running) = salvage_beside_an_old_copy();
     drop(running.remove(0));
     empty(&nodes[0].data_dir);
     running.push(dev.restart(&nodes[0]));
-    eventually("it is salvaged", || {
-        dev.run("salvage --group 0 --accept-loss");
-        dev.run("cluster status --strict").code == 0
-    });
-    dev.reopen();
+    salvage_until_healthy(&dev, "salvage --group 0 --accept-loss");
+    assert_every_other_is_left(&dev);
+}
+
+#[test]
+fn a_salvage_forgets_the_keys_that_a_trusted_server_has_dropped() {
+    let (dev, nodes, _running) = salvage_beside_an_old_copy();
+    let salvage = format!("salvage --group 0 --accept-loss --trust {}", nodes[3].name);
+    salvage_until_healthy(&dev, &salvage);
     assert_every_other_is_left(&dev);
 }
 
@@ -209,14 +223,10 @@ fn salvage_beside_leftovers(lost: usize, is_kept: fn(usize) -> bool) {
     let _running = Vec::from_iter(old.iter().chain(&new).map(|node| dev.restart(node)));
     let mut salvage = "salvage --group 1 --accept-loss".to_owned();
     if is_kept(0) {
-        assert_asks_for_consent(&dev, &salvage, &old[0]);
+        assert_awaits_verdict(&dev, &salvage, &new[3]);
         salvage += " --accept-deleted-keys";
     }
-    eventually("it is salvaged", || {
-        dev.run(&salvage);
-        dev.run("cluster status --strict").code == 0
-    });
-    dev.reopen();
+    salvage_until_healthy(&dev, &salvage);
     for (place, name) in names().enumerate().filter(|(_, name)| has_moved(name)) {
         assert_eq!(client.get(&name).wait().unwrap().is_some(), is_kept(place), "{name}");
     }

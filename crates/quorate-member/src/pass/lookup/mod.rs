@@ -1,5 +1,6 @@
 //! A lookup: a replica asks all its peers about some keys of one namespace, and stores what is current.
 
+mod doubts;
 mod question;
 mod usual;
 
@@ -143,6 +144,8 @@ struct Evidence {
     basis: Basis,
     /// The members whose disks are lost.
     lost: Vec<usize>,
+    /// In a salvage, each intact member that lacks the key, with the horizon under which it may have dropped that.
+    absences: Vec<(usize, Horizon)>,
     /// The condition of each member that counts.
     conditions: Vec<(usize, Condition)>,
     /// The write that the accepts on members' disks show to be chosen, whether or not those members count now.
@@ -476,11 +479,17 @@ impl Lookup {
         };
         let mut tally = Tally::new(view.faults());
         let conditions = Vec::from_iter(all.iter().map(|it| (it.0, it.1.condition)));
-        let mut lost = Vec::new();
+        let (mut lost, mut absences) = (Vec::new(), Vec::new());
         for (member, Stance { mut bounds, condition, .. }, _, (top, state)) in all {
             lost.extend((condition == Condition::Lost).then_some(member));
+            if view.allowances.is_salvage && condition != Condition::Lost && top.is_absent() {
+                let ripe = bounds.ripe_horizon();
+                absences
+                    .push((member, Horizon { ballot: ripe.ballot.min(bounds.watermark), ..ripe }));
+            }
             // A lost disk has its horizon from its peers, and lacks the key for another reason than a drop.
-            // In a salvage, only the watermarks of f+1 members that lack a key show that it was dropped.
+            // In a salvage, only the watermarks of f+1 members that lack a key show that it was dropped. Fewer
+            // only raise a doubt.
             if condition == Condition::Lost || view.allowances.is_salvage {
                 bounds.horizon = Horizon::default();
             }
@@ -495,6 +504,7 @@ impl Lookup {
             tally,
             basis,
             lost,
+            absences,
             conditions,
             chosen,
             own,
@@ -581,7 +591,15 @@ impl Lookup {
             let losers = evidence.discount_orphans(cx, pass, key);
             pass.note_losers(key.id, losers.filter(|_| !key.is_replaced));
         }
-        let (known, rumoured) = evidence.candidates(cx, pass, key);
+        let (mut known, rumoured) = evidence.candidates(cx, pass, key);
+        let Poll::Ready(witnesses) = evidence.weigh_doubts(cx, pass, key, &mut known)? else {
+            self.stale_at = cx.now + DISK_WAIT;
+            return Ok(Stage::Asking);
+        };
+        pass.note_witnesses(key.id, &witnesses);
+        if !witnesses.is_empty() {
+            return Ok(waiting);
+        }
         let has_none = is_exact && known.is_empty() && rumoured.is_empty();
         let is_disputed = has_none && evidence.basis == Basis::Everyone;
         pass.note_dispute(key.id, is_disputed.then(|| disputants(&evidence.tally)));

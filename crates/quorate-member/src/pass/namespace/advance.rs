@@ -537,6 +537,8 @@ impl Pass {
             Cause::Lost(nodes(&mut view.lost(conditions()).into_iter()))
         } else if let Some(losers) = self.agenda.losers().filter(|_| self.books.is_merging()) {
             Cause::Lost(nodes(&mut (0..view.size()).filter(|at| losers.contains(at))))
+        } else if self.books.is_merging() && self.agenda.witnesses().next().is_some() {
+            Cause::Doubted(nodes(&mut self.agenda.witnesses()))
         } else if !has_voters && estranged().next().is_some() {
             Cause::Unverified(nodes(&mut estranged()))
         } else if let Some((id, sides)) = self.agenda.disputed().filter(|_| self.books.is_merging())

@@ -188,13 +188,18 @@ impl Pass {
         self.agenda.note_losers(id, members);
     }
 
-    /// Whether its merge waits for such a key.
-    pub(in crate::pass) fn has_lost_key(&self) -> bool {
-        self.agenda.losers().is_some()
+    /// Whether its merge waits for such a key, or for a doubted one.
+    pub(in crate::pass) fn needs_operator(&self) -> bool {
+        self.agenda.losers().is_some() || self.agenda.witnesses().next().is_some()
     }
 
     pub(in crate::pass) fn note_dispute(&mut self, id: Id, members: Option<BTreeSet<usize>>) {
         self.agenda.note_dispute(id, members);
+    }
+
+    /// Notes the members whose word keeps a salvage from taking a key.
+    pub(in crate::pass) fn note_witnesses(&mut self, id: Id, members: &[usize]) {
+        self.agenda.note_witnesses(id, members);
     }
 
     /// The key's lookup is over.

@@ -8,7 +8,7 @@ use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass::{Body, Request, Stance};
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::incarnation::Condition::{self, Lost, Unproven, Voting};
-use quorate_protocol::incarnation::Remedy;
+use quorate_protocol::incarnation::{Remedy, Verdict};
 use quorate_protocol::map::{NodeId, SlotSet};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -485,12 +485,65 @@ fn salvage_of_a_copy(copy: Condition, second: Condition) -> Bench {
     bench
 }
 
+fn judge(bench: &mut Bench, trusted: &[u32], keeps_the_rest: bool) {
+    let trusted = trusted.iter().map(|it| NodeId(*it)).collect();
+    let remedy = Remedy::SalvageWith(Verdict { trusted, keeps_the_rest });
+    assert!(bench.member.passes.apply_override(&remedy));
+    bench.run_for(20 * SECOND);
+}
+
+#[track_caller]
+fn assert_doubts(bench: &mut Bench, witness: u32) {
+    bench.run_for(20 * SECOND);
+    assert!(!bench.member.votes() && bench.offers.is_empty());
+    let cause = bench.member.progress(bench.now, NAMESPACE).cause;
+    assert_eq!(cause, Some(Cause::Doubted(vec![NodeId(witness)])));
+}
+
 #[test]
 fn a_salvage_keeps_a_last_copy_that_one_member_calls_dropped() {
     for copy in [Lost, Unproven] {
         let mut bench = salvage_of_a_copy(copy, Lost);
+        assert_doubts(&mut bench, 3);
+        judge(&mut bench, &[2], false);
+        assert_doubts(&mut bench, 3);
+        judge(&mut bench, &[2], true);
         assert!(votes_in_the_end(&mut bench));
         assert_eq!(bench.top().0, rank(&put(10)));
+    }
+}
+
+#[test]
+fn a_salvage_doubts_its_own_old_copy() {
+    for (trusted, is_kept) in [(3, false), (2, true)] {
+        let mut bench = Bench::new();
+        bench.save(&put(10));
+        bench.start(Some(Unproven));
+        bench.seal(PEERS, 20);
+        bench.each(PEERS, |peer| peer.tops.clear());
+        bench.each([1, 2], |peer| peer.stance.condition = Lost);
+        bench.each([1, 2], |peer| peer.stance.bounds.watermark = Ballot::ZERO);
+        bench.show_horizon([3], ballot(15), SECOND);
+        assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+        assert_doubts(&mut bench, 3);
+        judge(&mut bench, &[trusted], true);
+        assert!(bench.member.votes());
+        assert_eq!(bench.top().0 == rank(&put(10)), is_kept);
+    }
+}
+
+#[test]
+fn a_salvage_asks_nothing_about_a_write_that_no_drop_can_have_followed() {
+    let expired = batch([tombstone(key(1), 10)]);
+    for (held, second_holds) in [(expired, false), (put(16), false), (put(10), true)] {
+        let mut bench = salvage_of_a_copy(Unproven, Lost);
+        bench.peer(1).hold(&held, Final);
+        if second_holds {
+            bench.peer(2).hold(&held, Final);
+            bench.each([1, 2], |peer| peer.stance.bounds.watermark = ballot(15));
+        }
+        assert!(votes_in_the_end(&mut bench));
+        assert_eq!(bench.top().0, rank(&held));
     }
 }
 
@@ -546,9 +599,11 @@ fn a_restore_does_not_hide_that_keys_were_dropped_before_their_slots_moved() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted key is back")]
-fn known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped() {
+fn a_salvage_brings_back_no_key_that_only_one_member_has_dropped() {
     let mut bench = salvage_of_a_copy(Unproven, Lost);
+    assert_doubts(&mut bench, 3);
+    assert!(bench.top().0.is_absent(), "the deleted key is back");
+    judge(&mut bench, &[3], true);
     assert!(votes_in_the_end(&mut bench));
     assert!(bench.top().0.is_absent(), "the deleted key is back");
 }
