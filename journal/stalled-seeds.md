@@ -103,7 +103,7 @@ Of the first 93,000 seeds from 10000000 on f9761dba, six failed, and ten of 23,0
 | 10061912, `Linearizable` | A put ran through two restores. The checker left it out of the last history, because a dead write of its value had been in the one before | Each restore starts only from the decided values, as the first always did | `put-outlives-two-restores` |
 | 10057149 | A lost disk and an unreadable top, beside a liar. `status` advised a salvage, which the simulated operator withheld | It salvages if an honest peer has each unreadable top, or a later one. That also makes "safety only" rarer | None. The seed passes by that salvage |
 | 10086823 | No member had the header of a rival's write that was 3 s old | [Probably fixed](bugs/header-leaves-with-its-top.md). The seed passes, but its schedule may have changed | `update-outlives-its-rivals` |
-| 10080736 | One member was dead, another could not read a top, and a third had only a later, undecided write. That was 0.3 ms later, and an unreadable top's ballot is known only to about a second. So, by a reading of the code, no candidate is current | **None.** The damaged member's `status` now names the silent one. The others still ask for a writer, which can't help | `known_issue_an_unreadable_top_under_an_unfinished_write_blocks_its_key` |
+| 10080736 | One member was dead, another could not read a top, and a third had only a later, undecided write. That was 0.3 ms later, and an unreadable top's ballot is known only to about a second. So, by a reading of the code, no candidate is current | [Fixed later](bugs/unreadable-top-hides-its-child.md) | `an_unreadable_top_under_an_unfinished_write_blocks_no_key` |
 | 10092835 | Two members held a certificate whose horizon their ledgers lacked | [Fixed](bugs/certificate-outruns-its-ledger.md) | `a_certificate_that_is_ahead_of_its_ledger_raises_the_horizon` |
 | 10112611, 10114791 | Not traced. They missed a deadline with room for one open write | They pass now, perhaps only by a changed schedule | None |
 | 10096869 | A newcomer's own restore voided the old group's horizon | [Fixed](bugs/restore-voids-the-old-groups-horizon.md) | `a_restored_newcomer_merges_from_a_group_whose_horizon_is_older_than_the_restore` |

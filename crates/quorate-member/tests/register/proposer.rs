@@ -1,11 +1,13 @@
 //! One proposer, with every answer in the test's hands. Here f is 1.
 
-use quorate_protocol::crypto::Digest;
+use quorate_protocol::credential::{Grant, Role};
+use quorate_protocol::crypto::{Digest, PublicKey};
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::{Ask, Body, Recall, Round, Shown, Tell, Verdict};
+use quorate_protocol::formats::unsettled::Ending;
 use quorate_protocol::formats::write::{Flags, HashedWrite, Mask};
 use quorate_protocol::record::{Key, Proof};
 use quorate_protocol::register::*;
@@ -19,6 +21,7 @@ struct Doubter {
     round: Round,
     is_overridden: bool,
     believes_writers: bool,
+    ending: Option<Ending>,
 }
 
 impl Mask for Doubter {
@@ -39,6 +42,10 @@ impl Context for Doubter {
 
     fn is_signed(&mut self, _: usize, _: &Key, _: Rank, _: &Proof) -> bool {
         self.believes_writers
+    }
+
+    fn ending(&self, _: &PublicKey) -> Option<Ending> {
+        self.ending
     }
 
     fn is_valid(&mut self, _: usize, _: &Certificate) -> bool {
@@ -236,6 +243,31 @@ fn an_undecided_write_is_a_parent_only_if_its_signature_counts() {
             rig.offer().and_then(|parent| parent.write),
             believes_writers.then_some(new.into())
         );
+    }
+}
+
+/// Member 0 can't read its top, and shows a bound that is above the write which members 1 and 2 hold.
+#[test]
+fn a_trail_outranks_a_bound_only_on_the_word_of_a_writer_that_may_still_write() {
+    let (namespace, holder) = (samples::NAMESPACE, samples::writer().public());
+    let revoked =
+        Ending::of(&Grant { namespace, holder, role: Role::Writer, expires: None }, true, 0);
+    let unreadable = stored(5, false).rank().fingerprint;
+    for (trail, believes_writers, ending, is_parent) in [
+        (&[unreadable][..], true, None, true),
+        (&[], true, None, false),
+        (&[unreadable], false, None, false),
+        (&[unreadable], true, revoked, false),
+    ] {
+        let (mut rig, child) = (Rig::new(Goal::Update), write(key(0), 7, trail, b"child"));
+        (rig.cx.believes_writers, rig.cx.ending) = (believes_writers, ending);
+        let top = Rank { ballot: ballot(9), fingerprint: unreadable };
+        let bound = Shown { top, state: State::Final, body: None, proof: None };
+        rig.verdict(0, Verdict::Promised, Some(bound.into()));
+        for member in [1, 2] {
+            rig.verdict(member, Verdict::Promised, Some(shown(&child, State::Accepted, true)));
+        }
+        assert_eq!(rig.offer().and_then(|it| it.write), is_parent.then(|| child.into()));
     }
 }
 

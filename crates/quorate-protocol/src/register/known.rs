@@ -285,11 +285,34 @@ impl Known {
         tally: &Tally,
         test: impl Fn(&Rank) -> bool,
     ) -> Option<Candidate> {
-        self.current(cx, tally).into_iter().filter(test).find_map(|rank| {
+        let current = self.current(cx, tally).into_iter().filter(&test).find_map(|rank| {
             let of = rank.fingerprint;
             let is_decided = tally.is_decided(of) || self.certificate(cx, of).is_some();
             let is_authentic = is_decided || rank.is_absent() || self.is_signed(cx, tally, rank);
             is_authentic.then_some(Candidate { rank, is_decided })
+        });
+        current.or_else(|| self.descendant(cx, tally, test))
+    }
+
+    /// A write that is current by its own word that some members' tops are its ancestors. A member that can't read
+    /// its top knows that ballot only roughly, and would otherwise agree with no write that came soon after.
+    ///
+    /// A false trail could put a write over a later one. So only a writer that could replace that anyway is believed.
+    fn descendant(
+        &mut self,
+        cx: &mut impl Context,
+        tally: &Tally,
+        test: impl Fn(&Rank) -> bool,
+    ) -> Option<Candidate> {
+        (0..self.entries.len()).find_map(|at| {
+            let Entry { rank, link, .. } = &self.entries[at];
+            let (rank, tally) = (*rank, tally.with_ancestors(rank.ballot, &link.header.trail)?);
+            (test(&rank) && self.current(cx, &tally).contains(&rank)).then_some(())?;
+            let Entry { member, proof, .. } = &mut self.entries[at];
+            let Proof { signer, .. } =
+                proof.check(|it| cx.is_signed(*member, &self.key, rank, it))?;
+            let may_write = !cx.is_void(signer, rank.ballot) && cx.ending(signer).is_none();
+            may_write.then_some(Candidate { rank, is_decided: false })
         })
     }
 }

@@ -105,6 +105,20 @@ impl Tally {
         Self { faults: self.faults, answers: self.answers.iter().copied().filter(test).collect() }
     }
 
+    /// The answers as they are if `write` outranks its `ancestors`, unless that changes none. A holder may have
+    /// shown only a bound.
+    pub fn with_ancestors(&self, write: Ballot, ancestors: &[Fingerprint]) -> Option<Self> {
+        let is_loose = |Answer { top, .. }: &Answer| {
+            top.ballot >= write
+                && top.ballot.era == write.era
+                && ancestors.contains(&top.fingerprint)
+        };
+        let mut tally = self.answers.iter().any(is_loose).then(|| self.clone())?;
+        let loose = tally.answers.iter_mut().filter(|it| is_loose(it));
+        loose.for_each(|it| it.top.ballot = write.previous());
+        Some(tally)
+    }
+
     /// The member of each answer that passes `test`. One may come several times.
     pub fn members(&self, test: impl Fn(&Answer) -> bool) -> impl Iterator<Item = usize> {
         self.answers.iter().filter(move |answer| test(answer)).map(|answer| answer.member)

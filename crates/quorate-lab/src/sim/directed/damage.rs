@@ -214,10 +214,9 @@ fn an_orphan_leaves_a_slot_that_its_replica_was_gaining() {
 }
 
 /// A can't read a saved write, B missed it, C has replaced it with an unfinished one, and D is down. A knows its
-/// top's ballot only roughly, so C's write does not count as the later one.
+/// top's ballot only roughly, so only the trail of C's write shows that to be the later one.
 #[test]
-#[should_panic(expected = "the key waits for D")]
-fn known_issue_an_unreadable_top_under_an_unfinished_write_blocks_its_key() {
+fn an_unreadable_top_under_an_unfinished_write_blocks_no_key() {
     super::passes(|world| {
         world.part(B, ALL);
         world.perform(0, Put, 0, &[A, C, D]);
