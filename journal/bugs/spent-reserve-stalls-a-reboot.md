@@ -30,7 +30,7 @@ A batch that is past the pace waits, in the queue of those that wait for compact
 ## What is left
 
 A full member can still lack more than its reserve holds. It may have been down or very slow, the others may have gone on while at most f were full, or one burst may be larger than the reserve.
-Its merge then waits for space, [as it must](spent-overdraft-stops-reads-and-merges.md#merges-beside-a-hostile-writer). Its status says that it needs more voting peers, and its advice does not name the disk.
+Its merge then waits for space, [as it must](spent-overdraft-stops-reads-and-merges.md#merges-beside-a-hostile-writer). Its status said that it needed more voting peers, and now says that it needs room, which `a_merge_that_waits_for_room_blames_no_peer` tests.
 
 ## Tests
 

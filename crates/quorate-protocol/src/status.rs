@@ -131,6 +131,8 @@ pub struct Wait {
     /// Whether more than f members are lost, or swapped in and not yet merged, so that it refuses
     /// to merge from every member.
     pub needs_salvage: bool,
+    /// Whether it has no room for the writes that it lacks.
+    pub is_full: bool,
     /// The members that say they have dropped keys which others hold. Its salvage waits for a verdict on those keys.
     #[borsh(deserialize_with = "bounded::list::<MAX_PEERS, _>")]
     pub witnesses: Vec<NodeId>,

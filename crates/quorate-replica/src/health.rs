@@ -270,6 +270,7 @@ mod tests {
             lost,
             may_vouch: false,
             needs_salvage: false,
+            is_full: false,
             witnesses: Vec::new(),
         };
         assert!(is_ready(None) && !is_ready(Some(wait)));

@@ -26,6 +26,7 @@ impl Fault for AsksForSalvage {
                 lost,
                 may_vouch,
                 needs_salvage,
+                is_full: false,
                 witnesses: Vec::new(),
             });
             lied();

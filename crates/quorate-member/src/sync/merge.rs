@@ -37,6 +37,7 @@ struct Tally {
     lost: Vec<NodeId>,
     /// Those whose word a salvage waits over.
     witnesses: Vec<NodeId>,
+    is_full: bool,
     /// Whether it has merged from every other member, each after all had been fenced.
     has_everyone: bool,
 }
@@ -263,6 +264,7 @@ impl<S: Storage> Replica<S> {
         let others = || duty.members().filter(|member| *member != duty.node);
         let spare = others().count() - self.state.map.quorum();
         let (missing, lost) = match cause {
+            Cause::Full => return Some(Tally { is_full: true, ..Tally::default() }),
             Cause::Doubted(witnesses) => return Some(Tally { witnesses, ..Tally::default() }),
             Cause::Following(missing)
             | Cause::Unverified(missing)
@@ -304,6 +306,7 @@ impl<S: Storage> Replica<S> {
             lost: union(|tally| &tally.lost),
             may_vouch: self.may_vouch(),
             needs_salvage: open.iter().any(|tally| self.needs_salvage(tally)),
+            is_full: open.iter().any(|tally| tally.is_full),
             witnesses: union(|tally| &tally.witnesses),
         })
     }

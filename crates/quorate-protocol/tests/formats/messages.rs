@@ -193,6 +193,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
             lost: vec![NodeId(0)],
             may_vouch: true,
             needs_salvage: false,
+            is_full: false,
             witnesses: vec![NodeId(2)],
         }),
         feeds: vec![FeedStatus {

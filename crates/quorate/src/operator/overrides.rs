@@ -368,6 +368,9 @@ pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
             if may_be_new { unformatted } else { "" }
         );
     }
+    if wait.is_full {
+        return "give it more disk space or memory, whichever is full, or evict a namespace".into();
+    }
     if !wait.witnesses.is_empty() {
         let (salvage, witnesses) = (
             format!("quorate salvage --group {group} --accept-loss"),

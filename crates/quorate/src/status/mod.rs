@@ -133,6 +133,9 @@ pub(crate) fn names(map: &Map, ids: impl IntoIterator<Item = NodeId>) -> Vec<Str
 /// What a merging replica waits for.
 pub(crate) fn describe_wait(map: &Map, wait: &Wait) -> String {
     let list = |ids: &[NodeId]| names(map, ids.iter().copied()).join(", ");
+    if wait.is_full {
+        return "needs room for the writes that it lacks".into();
+    }
     if !wait.witnesses.is_empty() {
         return format!(
             "needs a verdict on keys that others hold, and that were deleted according to {}",

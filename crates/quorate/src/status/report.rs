@@ -383,6 +383,7 @@ mod tests {
                 lost,
                 may_vouch: false,
                 needs_salvage: true,
+                is_full: false,
                 witnesses: Vec::new(),
             };
             let report = report(|statuses| {
@@ -404,6 +405,7 @@ mod tests {
             lost,
             may_vouch: false,
             needs_salvage: false,
+            is_full: false,
             witnesses: Vec::new(),
         };
         let report = report(|it| (it[0].wait, it[0].standing.is_restored) = (Some(wait), true));
@@ -448,6 +450,7 @@ mod tests {
             lost,
             may_vouch: false,
             needs_salvage: false,
+            is_full: false,
             witnesses: Vec::new(),
         };
         let report = report(|it| (it[0].wait, it[0].standing.behind) = (Some(wait), true));

@@ -58,6 +58,24 @@ fn a_tight_disk_takes_a_burst_piece_by_piece_and_so_merges_once_it_is_full() {
 }
 
 #[test]
+fn a_merge_that_waits_for_room_blames_no_peer() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..1);
+    group.run(2 * SECOND);
+    group.disks[0].set_space(FULL);
+    send_burst(&mut group, &writer);
+    group.reboot(0);
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(10 * SECOND);
+    for _ in 0..20 {
+        group.run(SECOND);
+        let wait = group.replicas[0].status().wait.unwrap();
+        assert!(wait.is_full && wait.missing.is_empty(), "{wait:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "a merge waits for room")]
 fn known_issue_a_full_member_that_lacks_more_than_its_reserve_holds_does_not_merge() {
     let mut group = group();
