@@ -16,9 +16,11 @@ Since 0.5.0 only a horizon above the floor ends one, which `a_doubt_outlasts_a_f
 | Take one peer's word up to the floor | The same, at a liar's wish |
 | Allow only the ballot | The first fix. In 10051307 the clock was the part that one member had alone |
 
-**What stays.** Peers don't count that member either, once a later ballot is ripe and until their own horizon has its clock. That takes a server whose clock is behind the time of the copy, and f others that are faulty. Its watermark then waits for its clock, so 10051307 still fails, later.
-Counting such a peer would let a replica show a key as absent under too early a clock, and a resolve could then miss a commit. It was not tried.
+**A clock behind the copy.** Peers did not count that member either, once a later ballot was ripe and until their own horizon had its clock. So beside f faulty members, a server whose clock was behind the time of the copy held its watermark back until then.
+Counting such a peer would let a replica show a key as absent under too early a clock, and a resolve could then miss a commit. So the replica takes the clock instead, on one peer's word, as far as both the restore's era and a writer's ceiling date it.
+That is no more than clients already allow every member. It hastens no drop, since a drop also waits for the present clocks of 2f+1 members.
+Setting every horizon's clock to the restore's time would be shorter. But a horizon could then pass every time that a writer has signed, which the simulator rightly checks.
 
-**Tests.** The schedule `one-copy-has-a-ripe-horizon` fails without the fix, which the mutant `horizon-of-a-copy-needs-backers` undoes. `known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back` shows the rest.
+**Tests.** The schedule `one-copy-has-a-ripe-horizon` fails without the fix, which the mutant `horizon-of-a-copy-needs-backers` undoes. `a_clock_behind_a_restored_copys_holds_no_watermark_back` was expected to fail, and the mutant `copys-clock-has-no-limit` breaks its bound.
 
 **Cost.** A look at the namespace's restores for each absent key, or for each run of them in a lookup.

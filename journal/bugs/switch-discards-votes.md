@@ -17,7 +17,9 @@ The merge also ended as soon as 2f+1 old members were in the new epoch. So it co
 The newcomer can't tell which accepts are old, but their holder can. It notes its accepted tops at the switch, and shows a lookup for the old group all others as copies. The newcomer's own rule is gone.
 A member that stays thus shows no more than it would if it had left, so the argument for those that leave covers it. A liar could always claim that a top is final.
 
-After a restart, the ledger names the members of the group in which the last accept was made. If those are the old group's, all accepts are old. Otherwise none counts.
+After a restart, the ledger names the members of the group in which the last accept was made. If those are the old group's, all accepts are old.
+Otherwise it has the lowest ballot that the member has accepted since the switch, and the accepts below that are old. That came later, and `a_member_that_stays_keeps_its_old_votes_if_it_accepts_and_then_restarts` was expected to fail until then.
+It is written only during a switch, in a commit that has those accepts anyway. The ids themselves would be exact, but there may be 500,000 of them.
 
 That also closed a gap which reading found. A member that stayed, accepted in the new group and was then swapped out no longer counted as staying, so its new accepts did mix with the old group's. No run has shown a wrong answer from that.
 
@@ -39,7 +41,7 @@ A lookup has one more byte. A member keeps an id and a fingerprint for each open
 
 ## What stays open
 
-The write still waits for a writer if a voter that leaves is later than that. So it does if one that stays reboots, or accepts another write and restarts, before the newcomer has merged.
+The write still waits for a writer if a voter that leaves is later than that. So it does if one that stays reboots, or accepts a lower ballot and restarts, before the newcomer has merged.
 So it does if the newcomer then loses its disk before the others have heard from it. Seed 2033 does that, and holds back every voter's pass meanwhile. So it did not help to have members look up their open tops as soon as the change had settled, and I took that out.
 All these now need the writer to have gone as well, or the voters to have restarted, since members [ask it for its votes](new-map-discards-forwarded-votes.md).
 Those are cases of [the lost vote](restart-forgets-what-is-final.md#what-stays-open), and `status` is as it was.

@@ -14,13 +14,13 @@ use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::{Bounds, Ceiling, Horizon, State};
 use quorate_protocol::formats::head_start::{HeadStart, MAX_HEAD_STARTS};
 use quorate_protocol::formats::horizon::{Certificates, HorizonCertificate};
-use quorate_protocol::formats::ledger::Ledger;
+use quorate_protocol::formats::ledger::{Ledger, Switch};
 use quorate_protocol::formats::unsettled::Unsettled;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::storage::writes::{Change, Dead, Entry, Update, WriteStore};
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::{Micros, Now, SECOND};
 
 pub(super) struct Books {
     namespace: Namespace,
@@ -79,12 +79,46 @@ impl Books {
             unreadable: BTreeMap::new(),
             old_accepts: BTreeMap::new(),
         };
+        books.recall_old_accepts(view);
         books.enter_group(view, &Vec::from_iter(books.accepted_in().iter().map(|it| it.0)));
         // A set may have ended before its ledger showed them, and a replica takes no certificate twice.
         for certificate in &certificates.0 {
             books.learn_certificate(view, certificate);
         }
         books
+    }
+
+    /// A restart forgets which accepts came before the switch. Those below every later one did.
+    fn recall_old_accepts(&mut self, view: &View) {
+        if let Some(Switch { from, lowest }) = &self.durable.switch
+            && view.is_old_group(from.iter().copied())
+            && !self.durable.is_suspect()
+        {
+            let is_old =
+                |id| self.acceptor.durable_top(&id).is_some_and(|it| it.rank.ballot < *lowest);
+            self.old_accepts = self.acceptor.durable_accepts().filter(|it| is_old(it.0)).collect();
+        }
+    }
+
+    /// Keeps [`Ledger::switch`] true of a commit that has accepts, which it made among the members `known`.
+    fn note_switch(&mut self, view: &View, known: &[(NodeId, u32)], changes: &[(Id, Change)]) {
+        let members = |group: &[(NodeId, u32)]| Vec::from_iter(group.iter().map(|it| it.0));
+        let is_old = |group: &[(NodeId, u32)]| view.is_old_group(group.iter().map(|it| it.0));
+        let so_far = match (is_old(known), is_old(&self.latest.accepted_in)) {
+            (true, _) => None,
+            (_, true) => {
+                Some(Switch { from: members(&self.latest.accepted_in), lowest: Ballot::MAX })
+            }
+            _ => self.latest.switch.clone(),
+        };
+        let ballots = changes.iter().filter_map(|(_, change)| match change {
+            Change::Top(Some(write), State::Accepted) => Some(write.rank().ballot),
+            _ => None,
+        });
+        let switch = so_far.map(|it| Switch { lowest: ballots.fold(it.lowest, Ballot::min), ..it });
+        if switch != self.latest.switch {
+            self.edit(0).switch = switch;
+        }
     }
 
     /// Takes in a new group. The last one in which it may have accepted had the members `last`, if that is known.
@@ -204,6 +238,13 @@ impl Books {
     /// said, or a time from the future could keep itself alive among them.
     pub(super) fn present(&self) -> Micros {
         self.durable.horizon.clock.min(self.durable.signed_clock).min(self.wall)
+    }
+
+    /// A time that both the operator's last restore and a writer have dated as past. Clients already count every
+    /// member's horizon as having reached it, and it hastens no [drop](Books::dead_by).
+    pub(super) fn time_of_copies(&self) -> Micros {
+        let signed = self.latest.signed_ceiling.as_ref().map_or(0, |it| it.body.clock);
+        signed.min(Micros::from(self.latest.restored.era.0) * SECOND)
     }
 
     /// Takes the present that 2f+1 members show now. Its own clock is only one of those, whether fast or slow.
@@ -559,6 +600,7 @@ impl Books {
             // One that has stopped voting may have left the incarnation in which it accepted.
             let has_stopped = self.is_merging() || view.has_switched();
             let known = Vec::from_iter(view.nodes().zip(view.numbers()).filter(|_| !has_stopped));
+            self.note_switch(view, &known, &changes.keys);
             if known != self.latest.accepted_in {
                 self.edit(0).accepted_in = known;
             }

@@ -162,6 +162,7 @@ impl<S: Storage> Replica<S> {
         if are_tops_unproven || duty.role == Role::Heir {
             ledger.forget_watermarks();
             ledger.accepted_in.clear();
+            ledger.switch = None;
         }
         // Only damage leaves a top above the ceiling, and then every top that is not listed is suspect.
         let is_listed = |(id, top): &&(Id, Top)| {

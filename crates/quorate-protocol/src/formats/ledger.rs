@@ -52,6 +52,18 @@ pub struct Ledger {
     /// See [`Bounds`](super::bounds::Bounds).
     #[borsh(deserialize_with = "trailing_unsettled")]
     pub unsettled: Unsettled,
+    /// Present if it has accepted since a switch.
+    #[borsh(deserialize_with = "trailing_switch")]
+    pub switch: Option<Switch>,
+}
+
+/// Which of a replica's accepted tops date from before it left one group for another.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Switch {
+    /// The members of the old group.
+    pub from: Vec<NodeId>,
+    /// The lowest ballot that it has accepted since.
+    pub lowest: Ballot,
 }
 
 /// A ledger is a whole note, and those of release 0.4.0 end before its last fields.
@@ -69,6 +81,10 @@ fn trailing_flag(reader: &mut impl Read) -> io::Result<bool> {
 
 fn trailing_unsettled(reader: &mut impl Read) -> io::Result<Unsettled> {
     trailing(reader, Unsettled::UNKNOWN)
+}
+
+fn trailing_switch(reader: &mut impl Read) -> io::Result<Option<Switch>> {
+    trailing(reader, None)
 }
 
 impl Ledger {
@@ -91,6 +107,7 @@ impl Ledger {
             accepted_in: Vec::new(),
             is_restoring: false,
             unsettled: Unsettled::default(),
+            switch: None,
         }
     }
 
@@ -214,6 +231,7 @@ impl Ledger {
             unsettled: self.unsettled.join(other.unsettled),
             suspect_below: suspect.max().unwrap_or(Ballot::ZERO),
             accepted_in: if is_alike { other.accepted_in.clone() } else { Vec::new() },
+            switch: other.switch.clone().filter(|_| self.switch == other.switch),
         }
     }
 

@@ -238,8 +238,7 @@ pub fn one_copy_has_a_ripe_horizon(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "B's watermark waits for its clock")]
-fn known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back() {
+fn a_clock_behind_a_restored_copys_holds_no_watermark_back() {
     super::passes(|world| {
         restore_one_ripe_copy(world);
         world.perform(1, Put, 0, ALL);

@@ -10,6 +10,7 @@ use crate::pass::pace::DISK_WAIT;
 use crate::pass::source::Source;
 use crate::pass::view::{Context, View};
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::pass::Stance;
 use quorate_protocol::formats::unsettled::Unsettled;
 use quorate_protocol::incarnation::Condition;
@@ -259,6 +260,10 @@ impl Pass {
         let (horizon, ripe) = attested(view.faults(), &shown);
         self.books.raise_horizon(horizon);
         self.books.raise_ripe(ripe);
+        // A restore voids the certificates by which one copy's clock would spread, and its holder can't count till then.
+        let clock = shown.iter().map(|it| it.1.horizon.clock).max().unwrap_or_default();
+        let clock = clock.min(self.books.time_of_copies());
+        self.books.raise_horizon(Horizon { clock, ..self.books.latest().horizon });
         let presents = shown.iter().map(|&(at, _)| (at, self.sources[at].evidence.present));
         let presents = presents.chain(view.me().map(|me| (me, self.books.present())));
         self.books.follow_present(view.faults().reached_by_quorum(presents).unwrap_or_default());

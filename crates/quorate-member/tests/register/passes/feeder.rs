@@ -319,13 +319,28 @@ fn a_member_that_stays_shows_the_old_group_only_its_accepts_from_before_the_swit
 }
 
 #[test]
-#[should_panic(expected = "its vote is lost")]
-fn known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts() {
+fn a_member_that_stays_keeps_its_old_votes_if_it_accepts_and_then_restarts() {
     let mut bench = feeding(quick(), true);
     let old = bench.member.group.clone();
     accept(&mut bench, [20, 21], 10);
     replace(&mut bench, &old, 2, 4);
     accept(&mut bench, [21, 22], 20);
     bench.start(None);
-    assert_eq!(shown(&mut bench, true)[0], Accepted, "its vote is lost");
+    assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied], "its vote is lost");
+}
+
+#[test]
+fn a_restart_turns_no_late_accept_of_an_early_ballot_into_an_old_vote() {
+    let mut settings = quick();
+    settings.acceptor.minimum_lag = 10_000 * MILLISECOND;
+    let mut bench = feeding(settings, true);
+    let old = bench.member.group.clone();
+    accept(&mut bench, [20, 23], 10);
+    replace(&mut bench, &old, 2, 4);
+    accept(&mut bench, [21, 24], 20);
+    replace(&mut bench, &old, 3, 5);
+    accept(&mut bench, [22, 25], 15);
+    assert_eq!(shown(&mut bench, false), [Accepted; 3]);
+    bench.start(None);
+    assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied]);
 }

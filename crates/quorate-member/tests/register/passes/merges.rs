@@ -632,3 +632,17 @@ fn a_restore_does_not_hide_that_keys_were_dropped() {
     let shown = bench.member.bounds().ripe_horizon();
     assert_eq!((shown.ballot, shown.clock), (ballot(15), SECOND));
 }
+
+#[test]
+fn one_peer_raises_a_horizons_clock_no_further_than_a_restore_and_a_writer_have_dated() {
+    for signed in [SECOND, 50 * SECOND] {
+        let mut bench = Bench::new();
+        let first = restore(&mut bench, ballot(3));
+        bench.show_horizon(PEERS, first, 0);
+        let above = Ballot { counter: 20, ..first };
+        bench.member.passes.raise_ceiling(bench.now, ceiling(NAMESPACE, above, signed));
+        bench.peer(1).stance.bounds.horizon.clock = 90 * SECOND;
+        bench.run();
+        assert_eq!(bench.member.bounds().horizon.clock, signed.min(2 * SECOND));
+    }
+}
