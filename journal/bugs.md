@@ -34,7 +34,6 @@ None is known.
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost](../crates/quorate-lab/src/sim/directed.rs) | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
 | Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | [known_issue_calls_that_fill_different_members_queues_wait_for_each_other](../crates/quorate-lab/src/sim/directed/stalls.rs) | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
-| Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Refused pipelines | In a full namespace, refused writes of one key that get ever smaller take two rounds each, and their connection's later replies wait | [known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
 | Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [known_issue_a_full_member_that_lacks_more_than_its_reserve_holds_does_not_merge](../crates/quorate-member/tests/hostile/space/peers.rs) | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |

@@ -44,7 +44,7 @@ One seed did not converge. An orphan was planted on a replica, in a slot that it
 - It fetches the old value, up to three times on a slow link. Sparing the member that was already sending it made that four times, and was taken back.
 - A put that was given up on a slow link holds the link for 27 s in the test, where 20 s were enough before.
 - A burst is shed by an estimate of five trips in place of three. One that needs 3 s of a 5 s timeout has 2.5% refused unsigned, and one of 2.7 s has none.
-- A writer with a fast clock raises the namespace's ballots by a put. Others may then wait two seconds while f members are silent.
+- A writer with a fast clock raises the namespace's ballots by a put. Others could then wait two seconds while f members were silent, which is [fixed](bugs/put-waits-for-a-faster-clock.md).
 - Open proposals can [jam small full disks](bugs/open-proposals-jam-full-disks.md), and puts now leave those too. Ten puts of 100 KB at a time jammed four disks of 32 MiB in two of five runs. Deletes then timed out, and an eviction ended it. Probes used to pace such puts.
   Telling writers of a shortage while a quarter of the reserve's size is still free might leave room to finish them. That was not tried.
 - A put that begins below a quota may pass it.

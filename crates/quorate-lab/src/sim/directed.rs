@@ -390,8 +390,7 @@ fn put_behind_a_fast_clock(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "the put waits")]
-fn known_issue_a_put_waits_for_the_ballot_of_a_faster_clock() {
+fn a_put_waits_for_no_ballot_of_a_faster_clock() {
     passes(|world| {
         put_behind_a_fast_clock(world);
         world.expect(world.users[1].is_idle(), "the put waits");

@@ -27,6 +27,8 @@ pub(crate) struct Ballots {
     lead: Micros,
     /// The highest ceiling that another writer is known to have signed.
     proven: Micros,
+    /// The latest time that such a ceiling has given as its writer's. No lead is ever added to that.
+    proven_clock: Micros,
     pub(crate) ceiling: Option<Signed<Ceiling>>,
     /// When it may next sign its clock on request.
     next_clock: Micros,
@@ -117,17 +119,19 @@ impl<C: Cipher> Context<C> {
     ///
     /// No honest member has promised above its ceiling. But a liar can claim the very ceiling that
     /// this client has just signed, again and again. A ceiling proves only that a writer came within
-    /// [`HEADROOM`] of it. The rest is believed while it is near the clock, so that a member that
-    /// has restarted costs no wait. Otherwise the client's ballots reach it as time passes.
+    /// [`HEADROOM`] of it. The rest is believed while it is near this clock or that writer's, so that a
+    /// member that has restarted, or a faster clock, costs no wait. Otherwise the client's ballots reach it as time passes.
     pub(crate) fn credible(&mut self, group: GroupId, claimed: Micros) -> Micros {
         let sessions = self.group(group).links.iter_mut().filter_map(|link| link.session.as_mut());
         for shown in Vec::from_iter(sessions.filter_map(|session| session.shown_ceiling.take())) {
             if shown.body.counter > self.ballots.proven && self.is_valid_ceiling(&shown) {
                 self.ballots.proven = shown.body.counter;
+                self.ballots.proven_clock = self.ballots.proven_clock.max(shown.body.clock);
             }
         }
         let ceiling = self.ballots.proven.max(self.own_ceiling());
-        let near = self.now.wall.saturating_add(UNPROVEN_LEAD).min(ceiling);
+        let near_writer = self.ballots.proven_clock.saturating_add(HEADROOM);
+        let near = self.now.wall.saturating_add(UNPROVEN_LEAD).max(near_writer).min(ceiling);
         claimed.min(ceiling.saturating_sub(HEADROOM).max(near))
     }
 
