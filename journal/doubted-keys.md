@@ -59,6 +59,7 @@ A liar can make any salvage wait for a verdict, as it could already make the com
 | `a_salvage_brings_back_no_key_that_only_one_member_has_dropped` | The known issue's scenario. It was expected to fail |
 | `a_salvage_keeps_a_last_copy_that_one_member_calls_dropped` | The other run. It now checks the wait too, and that trusting another server does not end it |
 | `a_salvage_doubts_its_own_old_copy` | Both verdicts on the holder |
+| `two_old_copies_do_not_outlast_the_word_of_a_member_that_has_dropped_their_key` | That the wait holds back the watermarks which would refute the witness, and outlasts a reboot |
 | `a_salvage_asks_nothing_about_a_write_that_no_drop_can_have_followed` | The exceptions |
 | `commands::drops` | Both verdicts on real processes, with an old copy and with restored old owners |
 

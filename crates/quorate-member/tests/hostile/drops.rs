@@ -320,3 +320,31 @@ fn a_salvage_waits_alike_for_a_dropped_key_and_for_a_last_copy_that_a_liar_hides
     assert_eq!(waits[0], waits[1]);
     assert!(waits[0].iter().all(|it| it.as_deref() == Some(&[NodeId(3)])), "{waits:?}");
 }
+
+/// The watermarks of f+1 holders would refute the witness, so the wait must hold those back. A reboot changes nothing.
+#[test]
+fn two_old_copies_do_not_outlast_the_word_of_a_member_that_has_dropped_their_key() {
+    let mut wired = join(Group::tuned(tuning()));
+    wired.perform(1, Operation::put("saved".into()));
+    wired.run(SECOND);
+    let [first, second] = [0, 1].map(|member| wired.group.disks[member].copy());
+    wired.perform(1, dying(0));
+    run_until_dropped(&mut wired);
+    let (intact, mut group) = (wired.group.disks[3].copy(), wired.group);
+    group.restore(vec![first, second, Default::default(), intact], Origin::Own);
+    for _ in 0..2 {
+        group.run(LONG_AGO);
+        (0..4).for_each(|member| end_wait(&mut group, member, Remedy::Salvage));
+        group.run(10 * GRACE);
+        for member in 0..3 {
+            assert_eq!(group.replicas[member].status().wait.unwrap().witnesses, [NodeId(3)]);
+        }
+        (0..4).for_each(|member| group.reboot(member));
+    }
+    group.run(LONG_AGO);
+    let verdict = Verdict { trusted: vec![NodeId(3)], keeps_the_rest: false };
+    (0..4).for_each(|member| end_wait(&mut group, member, Remedy::SalvageWith(verdict.clone())));
+    group.run(LONG_AGO);
+    assert!((0..4).all(|member| held(&group, member, 1).is_none()));
+    assert_eq!(join(group).perform(1, Operation::Get), None);
+}
