@@ -219,7 +219,8 @@ No run was unsafe. Ten of 37,000 new seeds stalled, which is about the rate of b
 | 30,000 from 70000000 | 70006008 and 70006655, where the group was unsettled just after a rebuild; 70010311, a deadline; 70014342, a rebuild; 70024333 and 70027720, a reader that needed a writer; 70025545, a merge; 70029173, convergence |
 | 7,000 from 71000000, with `--eras` | 71000464, an era; 71005780, a merge |
 
-## Seed 1377, with the fixes of doubted keys
+## Seed 1377, on a draft of the fixes of doubted keys
 
-Two more bytes in a waiting replica's status gave it another history, in which it used up its steps. Nothing stalled. It has f = 3, twenty servers and a liar that keeps taking incarnations, and the calm waited 8 s for a merge that needed the liars.
-Each incarnation makes every pair of members exchange facts, which was about a third of the packets of those seconds. So it is one more of [the runs that run out of steps](#what-stayed), and the limit was left alone. That gossip was not cut.
+Five more bytes in a waiting replica's status gave it another history, in which it used up its steps. Nothing stalled. It has f = 3, twenty servers and a liar that keeps taking incarnations, and its users were idle for 8 s of the calm.
+Much of the traffic was the simulator's own. Its operator answered the liar's endless wait by declaring the liars and ending that ten times a second, and every pair of members passed each of those facts on. Members also redialled a liar that denied them within a millisecond, where the real network backs off to half a second.
+So it is one more of [the runs that run out of steps](#what-stayed), and neither the limit nor those actors were changed. The status now has one enum in place of the draft's three fields, and so its old length. That hides this history again, and mends nothing.

@@ -128,14 +128,22 @@ pub struct Wait {
     pub lost: Vec<NodeId>,
     /// Whether it would accept the operator's word that its disk is intact.
     pub may_vouch: bool,
-    /// Whether more than f members are lost, or swapped in and not yet merged, so that it refuses
-    /// to merge from every member.
-    pub needs_salvage: bool,
-    /// Whether it has no room for the writes that it lacks.
-    pub is_full: bool,
-    /// The members that say they have dropped keys which others hold. Its salvage waits for a verdict on those keys.
-    #[borsh(deserialize_with = "bounded::list::<MAX_PEERS, _>")]
-    pub witnesses: Vec<NodeId>,
+    /// What would end it.
+    pub need: Need,
+}
+
+/// What would end a [`Wait`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Need {
+    /// More voting peers.
+    #[default]
+    Peers,
+    /// More than f members are lost, or swapped in and not yet merged, so it refuses to merge from every member.
+    Salvage,
+    /// Its salvage has found keys that these members say they have dropped.
+    Verdict(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
+    /// Room for the writes that it lacks.
+    Room,
 }
 
 /// A namespace whose merge, watermark or horizon has not moved for much longer than is usual.

@@ -241,7 +241,7 @@ mod tests {
     use quorate_protocol::crypto::{Cluster, PublicKey, SecretKey};
     use quorate_protocol::map::Node;
     use quorate_protocol::placement::first_map;
-    use quorate_protocol::status::Wait;
+    use quorate_protocol::status::{Need, Wait};
 
     use super::*;
 
@@ -263,16 +263,8 @@ mod tests {
             health.ready().is_ok()
         };
         let (missing, lost) = Default::default();
-        let wait = Wait {
-            ticket: 7,
-            needed: 1,
-            missing,
-            lost,
-            may_vouch: false,
-            needs_salvage: false,
-            is_full: false,
-            witnesses: Vec::new(),
-        };
+        let wait =
+            Wait { ticket: 7, needed: 1, missing, lost, may_vouch: false, need: Need::Peers };
         assert!(is_ready(None) && !is_ready(Some(wait)));
     }
 }

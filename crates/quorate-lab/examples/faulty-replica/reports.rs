@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quorate_member::{Output, SessionId};
 use quorate_protocol::formats::era::EraCertificate;
-use quorate_protocol::status::Wait;
+use quorate_protocol::status::{Need, Wait};
 use quorate_protocol::wire::Reply;
 
 use crate::{Fault, Scene, lied};
@@ -17,18 +17,10 @@ impl Fault for AsksForSalvage {
         for output in scene.outputs.iter_mut() {
             let Output::Reply(_, Reply::Status { status, .. }) = output else { continue };
             let missing = Vec::from_iter(scene.replica.map().nodes.keys().copied().skip(1));
-            let (lost, may_vouch, needs_salvage) = (missing[..2].to_vec(), false, true);
+            let (lost, may_vouch) = (missing[..2].to_vec(), false);
             status.seconds_left = None;
-            status.wait = Some(Wait {
-                ticket: 7,
-                needed: 3,
-                missing,
-                lost,
-                may_vouch,
-                needs_salvage,
-                is_full: false,
-                witnesses: Vec::new(),
-            });
+            status.wait =
+                Some(Wait { ticket: 7, needed: 3, missing, lost, may_vouch, need: Need::Salvage });
             lied();
         }
     }

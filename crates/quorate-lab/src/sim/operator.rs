@@ -13,7 +13,7 @@ use quorate_protocol::incarnation::{Emergency, Override, Remedy, Verdict};
 use quorate_protocol::map::{GroupId, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Reports};
 use quorate_protocol::record::Namespace;
-use quorate_protocol::status::{Cause, Stuck};
+use quorate_protocol::status::{Cause, Need, Stuck};
 use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
 
@@ -295,14 +295,14 @@ impl World {
         // A server that gains slots merges from other groups too.
         let mut groups = self.operator.map().layouts().flat_map(|layout| layout.groups.keys());
         let gains = is_switching && self.operator.gainers.contains(&node);
-        let may_salvage = wait.needs_salvage
+        let may_salvage = wait.need == Need::Salvage
             && groups
                 .all(|&group| group != server.group && !gains || self.has_honest_copies(group));
         drop(groups);
         let remedy = match self.env.below(4) {
             3 if self.nemesis.over && may_salvage => Remedy::Salvage,
             // Only a right verdict keeps the promises, so the operator knows which witnesses lie.
-            _ if !wait.witnesses.is_empty() => {
+            _ if matches!(wait.need, Need::Verdict(_)) => {
                 let trusted = self.operator.map().nodes.keys().copied().filter(|it| !lies(it));
                 Remedy::SalvageWith(Verdict { trusted: trusted.collect(), keeps_the_rest: true })
             }

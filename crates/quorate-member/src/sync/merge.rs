@@ -14,7 +14,7 @@ use quorate_protocol::incarnation::{Condition, LEAP};
 use quorate_protocol::map::{Layout, NodeId, Phase};
 use quorate_protocol::rules::pass::count_as_lost;
 use quorate_protocol::rules::quorum::Faults;
-use quorate_protocol::status::{Cause, Wait};
+use quorate_protocol::status::{Cause, Need, Wait};
 use quorate_protocol::storage::Storage;
 
 /// What it has finished in this epoch and incarnation.
@@ -35,9 +35,8 @@ struct Tally {
     needed: usize,
     missing: Vec<NodeId>,
     lost: Vec<NodeId>,
-    /// Those whose word a salvage waits over.
-    witnesses: Vec<NodeId>,
-    is_full: bool,
+    /// What a namespace needs that no peer can give.
+    need: Option<Need>,
     /// Whether it has merged from every other member, each after all had been fenced.
     has_everyone: bool,
 }
@@ -264,8 +263,10 @@ impl<S: Storage> Replica<S> {
         let others = || duty.members().filter(|member| *member != duty.node);
         let spare = others().count() - self.state.map.quorum();
         let (missing, lost) = match cause {
-            Cause::Full => return Some(Tally { is_full: true, ..Tally::default() }),
-            Cause::Doubted(witnesses) => return Some(Tally { witnesses, ..Tally::default() }),
+            Cause::Full => return Some(Tally { need: Some(Need::Room), ..Tally::default() }),
+            Cause::Doubted(witnesses) => {
+                return Some(Tally { need: Some(Need::Verdict(witnesses)), ..Tally::default() });
+            }
             Cause::Following(missing)
             | Cause::Unverified(missing)
             | Cause::Disputed(_, missing) => (missing, Vec::new()),
@@ -305,9 +306,10 @@ impl<S: Storage> Replica<S> {
             missing: union(|tally| &tally.missing),
             lost: union(|tally| &tally.lost),
             may_vouch: self.may_vouch(),
-            needs_salvage: open.iter().any(|tally| self.needs_salvage(tally)),
-            is_full: open.iter().any(|tally| tally.is_full),
-            witnesses: union(|tally| &tally.witnesses),
+            need: match open.iter().any(|tally| self.needs_salvage(tally)) {
+                true => Need::Salvage,
+                false => open.iter().find_map(|tally| tally.need.clone()).unwrap_or_default(),
+            },
         })
     }
 

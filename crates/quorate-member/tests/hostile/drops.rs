@@ -13,7 +13,7 @@ use quorate_protocol::formats::horizon::Certificates;
 use quorate_protocol::incarnation::{Remedy, Verdict};
 use quorate_protocol::map::NodeId;
 use quorate_protocol::placement::{proceed, revise};
-use quorate_protocol::status::Cause;
+use quorate_protocol::status::{Cause, Need};
 use quorate_protocol::storage::writes::{Change, Update};
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -307,7 +307,7 @@ fn a_salvage_waits_alike_for_a_dropped_key_and_for_a_last_copy_that_a_liar_hides
         assert_eq!(stored, [[true, true], [false, true]]);
         (0..4).for_each(|member| end_wait(&mut group, member, Remedy::Salvage));
         group.run(LONG_AGO);
-        let wait = |member: usize| group.replicas[member].status().wait.map(|it| it.witnesses);
+        let wait = |member: usize| group.replicas[member].status().wait.map(|it| it.need);
         let waits = [0, 1, 2].map(wait);
 
         let trusted = Vec::from_iter((!lies).then(|| group.node(3)));
@@ -318,7 +318,7 @@ fn a_salvage_waits_alike_for_a_dropped_key_and_for_a_last_copy_that_a_liar_hides
         waits
     });
     assert_eq!(waits[0], waits[1]);
-    assert!(waits[0].iter().all(|it| it.as_deref() == Some(&[NodeId(3)])), "{waits:?}");
+    assert!(waits[0].iter().all(|it| *it == Some(Need::Verdict(vec![NodeId(3)]))), "{waits:?}");
 }
 
 /// The watermarks of f+1 holders would refute the witness, so the wait must hold those back. A reboot changes nothing.
@@ -337,7 +337,10 @@ fn two_old_copies_do_not_outlast_the_word_of_a_member_that_has_dropped_their_key
         (0..4).for_each(|member| end_wait(&mut group, member, Remedy::Salvage));
         group.run(10 * GRACE);
         for member in 0..3 {
-            assert_eq!(group.replicas[member].status().wait.unwrap().witnesses, [NodeId(3)]);
+            assert_eq!(
+                group.replicas[member].status().wait.unwrap().need,
+                Need::Verdict(vec![NodeId(3)])
+            );
         }
         (0..4).for_each(|member| group.reboot(member));
     }

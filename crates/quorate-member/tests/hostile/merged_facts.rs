@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorate_member::Machine;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::{NodeId, Phase};
+use quorate_protocol::status::Need;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -94,6 +95,6 @@ fn a_member_that_was_swapped_in_counts_as_a_lost_disk() {
         }
         group.wipe(0);
         group.run(SECOND);
-        assert_eq!(group.replicas[0].status().wait.unwrap().needs_salvage, has_swap);
+        assert_eq!(group.replicas[0].status().wait.unwrap().need == Need::Salvage, has_swap);
     }
 }

@@ -6,6 +6,7 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::{Condition, LEAP};
 use quorate_protocol::map::Map;
 use quorate_protocol::record::Key;
+use quorate_protocol::status::Need;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -105,7 +106,9 @@ fn two_members_with_damage_of_unknown_extent_wait_for_salvage() {
     (0..2).for_each(|member| group.reboot_damaged(member));
     group.run(20 * SECOND);
     for member in 0..2 {
-        assert!(group.replicas[member].status().wait.is_some_and(|wait| wait.needs_salvage));
+        assert!(
+            group.replicas[member].status().wait.is_some_and(|wait| wait.need == Need::Salvage)
+        );
     }
 }
 

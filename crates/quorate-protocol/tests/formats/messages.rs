@@ -20,7 +20,7 @@ use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::incarnation::{Condition, Remedy, Standing};
 use quorate_protocol::map::{NodeId, SlotSet};
 use quorate_protocol::quota::NamespaceUsage;
-use quorate_protocol::status::{Cause, Counters, FeedStatus, Status, Stuck, Wait};
+use quorate_protocol::status::{Cause, Counters, FeedStatus, Need, Status, Stuck, Wait};
 use quorate_protocol::wire::{
     Cell, Cursor, Denial, Found, Lookup, OpenTop, Refusal, Reply, Request, Voted,
 };
@@ -192,9 +192,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
             missing: vec![NodeId(3)],
             lost: vec![NodeId(0)],
             may_vouch: true,
-            needs_salvage: false,
-            is_full: false,
-            witnesses: vec![NodeId(2)],
+            need: Need::Verdict(vec![NodeId(2)]),
         }),
         feeds: vec![FeedStatus {
             peer: NodeId(3),

@@ -13,7 +13,7 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::incarnation::{Emergency, Override, Remedy, Verdict};
 use quorate_protocol::map::{GroupId, Map, NodeId};
-use quorate_protocol::status::{Status, Wait};
+use quorate_protocol::status::{Need, Status, Wait};
 
 use super::emergencies::Held;
 use super::{Home, PATIENCE, report_delivery};
@@ -322,7 +322,7 @@ fn deliver(mut admin: Admin, (emergencies, orders): Orders, json: bool) -> anyho
 
 /// Whether only a `salvage`, or a second one with a verdict, would end the wait.
 fn asks_for_salvage(wait: &Wait) -> bool {
-    wait.needs_salvage || !wait.witnesses.is_empty()
+    matches!(wait.need, Need::Salvage | Need::Verdict(_))
 }
 
 /// [`advise`], but a salvage can lose writes, so it is advised only on the word of f+1 members.
@@ -356,7 +356,7 @@ pub(crate) fn advise_if_borne_out<'a>(
 pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
     let name = &map.nodes[&node].name;
     let group = map.layouts().find_map(|layout| layout.group_with(node)).unwrap_or_default();
-    if wait.needs_salvage {
+    if wait.need == Need::Salvage {
         let may_be_new = map.epoch() == 1 && wait.lost.len() >= map.quorum();
         let unformatted = " If the cluster is new and was never formatted, stop each server, empty \
              its data_dir, and run `quorate format`.";
@@ -368,13 +368,13 @@ pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
             if may_be_new { unformatted } else { "" }
         );
     }
-    if wait.is_full {
+    if wait.need == Need::Room {
         return "give it more disk space or memory, whichever is full, or evict a namespace".into();
     }
-    if !wait.witnesses.is_empty() {
+    if let Need::Verdict(witnesses) = &wait.need {
         let (salvage, witnesses) = (
             format!("quorate salvage --group {group} --accept-loss"),
-            names(map, wait.witnesses.iter().copied()).join(","),
+            names(map, witnesses.iter().copied()).join(","),
         );
         return format!(
             "either those keys were deleted, or a liar hides their last copies. `{salvage} --trust \

@@ -8,6 +8,7 @@ use quorate_client::admin::{Admin, Inventory, recorded_namespaces};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Namespace;
+use quorate_protocol::status::Need;
 use serde_json::json;
 
 use super::emergencies::Held;
@@ -58,7 +59,7 @@ impl Restore {
         let reports = Vec::from_iter(members.filter_map(|node| statuses.get(node)?.as_ref().ok()));
         let waits = reports.iter().filter_map(|it| it.wait.as_ref());
         ensure!(
-            waits.filter(|wait| wait.needs_salvage).count() <= map.faults(),
+            waits.filter(|wait| wait.need == Need::Salvage).count() <= map.faults(),
             "nothing was done, since more than f members count as lost. So do copies from before a reboot \
              or a change that others have seen. Check that each member runs on its copy, run `quorate \
              salvage --group {group} --accept-loss`, and then run this again"

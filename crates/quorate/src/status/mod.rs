@@ -15,7 +15,7 @@ use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_client::keys::{Owner, Role};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::status::{Status, Wait};
+use quorate_protocol::status::{Need, Status, Wait};
 use quorate_protocol::wire::Refusal;
 
 use crate::cli::Global;
@@ -133,13 +133,13 @@ pub(crate) fn names(map: &Map, ids: impl IntoIterator<Item = NodeId>) -> Vec<Str
 /// What a merging replica waits for.
 pub(crate) fn describe_wait(map: &Map, wait: &Wait) -> String {
     let list = |ids: &[NodeId]| names(map, ids.iter().copied()).join(", ");
-    if wait.is_full {
+    if wait.need == Need::Room {
         return "needs room for the writes that it lacks".into();
     }
-    if !wait.witnesses.is_empty() {
+    if let Need::Verdict(witnesses) = &wait.need {
         return format!(
             "needs a verdict on keys that others hold, and that were deleted according to {}",
-            list(&wait.witnesses)
+            list(witnesses)
         );
     }
     let mut text = format!("needs {}", count(wait.needed as usize, "more voting peer"));

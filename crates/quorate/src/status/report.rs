@@ -303,7 +303,7 @@ mod tests {
     use quorate_protocol::map::Node;
     use quorate_protocol::placement::first_map;
     use quorate_protocol::record::{Id, Namespace};
-    use quorate_protocol::status::{Cause, FeedStatus, Stuck, Wait};
+    use quorate_protocol::status::{Cause, FeedStatus, Need, Stuck, Wait};
 
     use super::*;
 
@@ -376,16 +376,8 @@ mod tests {
     fn it_takes_f_plus_1_members_to_advise_a_salvage() {
         for (claimants, is_advised) in [(1, false), (2, true)] {
             let (missing, lost) = (Vec::new(), vec![NodeId(1), NodeId(2)]);
-            let wait = Wait {
-                ticket: 7,
-                needed: 3,
-                missing,
-                lost,
-                may_vouch: false,
-                needs_salvage: true,
-                is_full: false,
-                witnesses: Vec::new(),
-            };
+            let wait =
+                Wait { ticket: 7, needed: 3, missing, lost, may_vouch: false, need: Need::Salvage };
             let report = report(|statuses| {
                 statuses[..claimants]
                     .iter_mut()
@@ -398,16 +390,8 @@ mod tests {
     #[test]
     fn a_restored_voter_that_waits_is_advised_no_override() {
         let (missing, lost) = (vec![NodeId(1)], Vec::new());
-        let wait = Wait {
-            ticket: 7,
-            needed: 1,
-            missing,
-            lost,
-            may_vouch: false,
-            needs_salvage: false,
-            is_full: false,
-            witnesses: Vec::new(),
-        };
+        let wait =
+            Wait { ticket: 7, needed: 1, missing, lost, may_vouch: false, need: Need::Peers };
         let report = report(|it| (it[0].wait, it[0].standing.is_restored) = (Some(wait), true));
         let advice = report.nodes[0].advice.as_ref().unwrap();
         assert!(advice.contains("cluster restore") && !advice.contains("declare"), "{advice}");
@@ -443,16 +427,8 @@ mod tests {
     #[test]
     fn a_member_that_has_yet_to_merge_a_namespace_adds_no_margin() {
         let (missing, lost) = (vec![NodeId(1)], Vec::new());
-        let wait = Wait {
-            ticket: 7,
-            needed: 1,
-            missing,
-            lost,
-            may_vouch: false,
-            needs_salvage: false,
-            is_full: false,
-            witnesses: Vec::new(),
-        };
+        let wait =
+            Wait { ticket: 7, needed: 1, missing, lost, may_vouch: false, need: Need::Peers };
         let report = report(|it| (it[0].wait, it[0].standing.behind) = (Some(wait), true));
         assert_eq!((report.health, report.groups[0].margin), (Health::Degraded, 0));
         assert_eq!(unsound(report), ["s0 is merging"]);

@@ -1,5 +1,6 @@
 //! Schedules in which a disk damages one record.
 
+use quorate_protocol::status::Need;
 use quorate_protocol::time::SECOND;
 
 use super::{A, ALL, B, C, D, L, NEWCOMERS, catch_up, save_on_a_and_b};
@@ -162,7 +163,10 @@ pub fn swapped_beside_damage(world: &mut World) {
     world.begin_change(&[first]);
     world.wait_for_giving_up();
     let wait = world.servers[&second].machine.as_ref().and_then(|it| it.status().wait);
-    world.expect(wait.is_some_and(|it| it.needs_salvage), "the newcomer asks for no salvage");
+    world.expect(
+        wait.is_some_and(|it| it.need == Need::Salvage),
+        "the newcomer asks for no salvage",
+    );
     let standing = world.servers[&second].standing.as_ref();
     let holds_up_change = standing.is_some_and(|it| it.is_voting() && it.adopting);
     world.expect(holds_up_change, "the change could settle, or no other namespace is served");

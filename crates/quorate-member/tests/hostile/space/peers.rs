@@ -1,5 +1,7 @@
 //! How much of a tight disk the writes that come from peers may take.
 
+use quorate_protocol::status::Need;
+
 use super::*;
 
 /// The free space may be gone by the time of the commit, and one that outgrows the reserve holds up all others.
@@ -71,7 +73,7 @@ fn a_merge_that_waits_for_room_blames_no_peer() {
     for _ in 0..20 {
         group.run(SECOND);
         let wait = group.replicas[0].status().wait.unwrap();
-        assert!(wait.is_full && wait.missing.is_empty(), "{wait:?}");
+        assert!(wait.need == Need::Room && wait.missing.is_empty(), "{wait:?}");
     }
 }
 
