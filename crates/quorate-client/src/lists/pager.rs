@@ -213,8 +213,7 @@ impl Pager {
             free => lock(plan).take_slots(free?),
         }
         if !lock(plan).is_empty() {
-            // So a program that only uses lists frees their pages too.
-            self.0.client.sweep_some_lists();
+            self.0.client.sweep_for_spill();
         }
         let holders = lock(&self.0.holders).clone();
         fetch(|| self.client(), &holders, pages).await

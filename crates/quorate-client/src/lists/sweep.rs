@@ -14,10 +14,12 @@ use crate::{Client, Content, Declared, Error, Running};
 
 /// How many slots a step looks at, and how many of those at once.
 const STEP: u32 = 256;
-const SLOTS_AT_ONCE: usize = 16;
+const SLOTS_AT_ONCE: usize = 64;
 /// How many pages of a slot are deleted at once.
 const DELETES_AT_ONCE: usize = 128;
 const REST: Micros = SECOND / 2;
+/// A client that spills lists takes a step at once, and then after so many spills.
+const SPILLS_PER_STEP: u32 = STEP / 2;
 
 type Unused = Box<dyn Iterator<Item = PageId> + Send>;
 
@@ -26,6 +28,8 @@ type Unused = Box<dyn Iterator<Item = PageId> + Send>;
 pub(super) struct Pace {
     next_slot: Option<u32>,
     not_before: Micros,
+    /// How many spills may yet pass without one.
+    spills_left: u32,
 }
 
 /// The list that an owner of this slot holds, if it uses the slot. It fails if that is damaged.
@@ -53,6 +57,16 @@ impl Client {
         }))
     }
 
+    /// So a program that only uses lists frees their pages too, and looks at lists faster than it spills them.
+    pub(super) fn sweep_for_spill(&self) {
+        let mut pace = lock(&self.lists().sweeps);
+        pace.spills_left = pace.spills_left.saturating_sub(1);
+        if pace.spills_left == 0 {
+            drop(pace);
+            self.sweep_some_lists();
+        }
+    }
+
     /// Sweeps the next slots in the background, unless it has just done so.
     pub(crate) fn sweep_some_lists(&self) {
         let mut pace = lock(&self.lists().sweeps);
@@ -63,7 +77,11 @@ impl Client {
         }
         let (client, first) =
             (self.with_own_timeout(), pace.next_slot.unwrap_or_else(rand::random));
-        *pace = Pace { next_slot: Some(first.wrapping_add(STEP)), not_before: Micros::MAX };
+        *pace = Pace {
+            next_slot: Some(first.wrapping_add(STEP)),
+            not_before: Micros::MAX,
+            spills_left: SPILLS_PER_STEP,
+        };
         drop(self.spawner().spawn(async move {
             let swept = async {
                 let count = slots::count(&client).await?;

@@ -168,13 +168,10 @@ impl Calls {
         own.has_ended.then(|| self.slots.remove(slot))
     }
 
-    /// Has a column's write give up its turn. That column is given back.
+    /// Has a column's write give up its turn once its key is woken. That column is given back.
     pub(super) fn leave_column(&mut self, slot: usize) -> Decider {
         let own = &mut self.slots[slot];
         own.is_left = true;
-        if let Decider::Column(_, id) = own.decider {
-            self.woken.push(id);
-        }
         std::mem::replace(&mut own.decider, Decider::Left)
     }
 

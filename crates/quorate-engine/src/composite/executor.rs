@@ -633,7 +633,7 @@ impl Handle {
         self.push(Decider::Column(column, id), (id, write), is_admitted)
     }
 
-    /// Takes a write that has yet to end out of its column, and gives up its turn.
+    /// Takes a write that has yet to end out of its column. It gives up its turn when its key is next woken.
     pub(super) fn leave_column(&self, slot: usize) {
         let column = self.shared.calls.borrow_mut().leave_column(slot);
         drop(column);

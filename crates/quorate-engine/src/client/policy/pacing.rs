@@ -131,7 +131,7 @@ impl Pacing {
     /// When operations must next begin, if their prepares and signed writes are to leave together.
     pub(crate) fn next_boarding(&self, now: Now) -> Option<Micros> {
         let gap = self.gaps().signed;
-        self.is_on.then(|| now.steady + gap - (now.wall + LAG) % gap)
+        self.is_on.then(|| now.steady + gap - now.wall % gap)
     }
 
     /// How long replies may do so.
@@ -204,7 +204,10 @@ impl Timetable {
             writes,
         );
         let any = self.any.due((now, unseen), pacing.gaps().any, others);
-        Openings { any, signed }
+        // Lookups that have not been taking each departure need no packet of their own.
+        let is_rare = |last| last + pacing.gaps().any < signed;
+        let go_along = writes > 0 && self.any.last.is_some_and(is_rare);
+        Openings { any: if go_along { any.min(signed) } else { any }, signed }
     }
 
     /// Notes that these parts of a batch have left.
@@ -248,6 +251,31 @@ mod tests {
             let found = departures(every, groups, 0).len();
             assert!(found.abs_diff(count) <= count / 50, "{every} {groups}: {found}");
         }
+    }
+
+    /// How many packets leave in 1.2 s, if a write begins in each millisecond, and a lookup when it `is_looking`.
+    fn packets(is_looking: impl Fn(Now, &Pacing) -> bool) -> usize {
+        let (mut pacing, mut timetable) = (Pacing::default(), Timetable::default());
+        let (mut packets, mut lookups, mut writes) = (0, 0, 0);
+        for steady in (1..2400 * MILLISECOND).step_by(500) {
+            let now = Now { steady, wall: steady };
+            pacing.review(steady, (FULL, FULL), 1);
+            (lookups, writes) = (lookups + usize::from(is_looking(now, &pacing)), writes + 1);
+            let Openings { any, signed } = timetable.openings(now, &pacing, (lookups, writes));
+            let parts = Parts { others: any <= steady && lookups > 0, writes: signed <= steady };
+            timetable.departed(steady, parts);
+            packets += usize::from((parts.others || parts.writes) && steady > 1200 * MILLISECOND);
+            (lookups, writes) = (lookups * usize::from(!parts.others), usize::from(!parts.writes));
+        }
+        packets
+    }
+
+    #[test]
+    fn prepares_that_board_share_the_signed_packet_and_steady_gets_do_not() {
+        let has_boarded = |now: Now, pacing: &Pacing| {
+            pacing.next_boarding(now).is_some_and(|next| next > now.steady + 11_500)
+        };
+        assert_eq!((packets(has_boarded), packets(|_, _| true)), (100, 400));
     }
 
     /// Whether it is still paced after a second in which each call comes so long after the last round.

@@ -104,8 +104,14 @@ impl Key {
 
     /// Gives up any turn. An intent that has been sent may still be saved.
     pub(super) fn leave(&mut self, handle: &Handle) {
-        self.writing.take().into_iter().for_each(|it| handle.leave_column(it.slot));
+        self.let_go(handle).into_iter().for_each(|id| handle.wake(id));
+    }
+
+    /// The same, but if it has a turn it gives its id, which must be woken.
+    fn let_go(&mut self, handle: &Handle) -> Option<Id> {
         self.waiting.take().into_iter().for_each(|it| it.leave(handle));
+        handle.leave_column(self.writing.take()?.slot);
+        Some(self.id)
     }
 
     fn wait(&mut self, handle: &Handle, need: Need) {
@@ -138,12 +144,18 @@ impl Keys {
         self.all.iter()
     }
 
-    /// Lets go of the keys whose places are not `claimed`.
+    /// Lets go of the keys whose places are not `claimed`. Most are those of a run that will be repeated in the next
+    /// epoch, so a paced client gives up their turns in that epoch's packets.
     pub(super) fn retain(&mut self, handle: &Handle, claimed: &[bool]) {
         if claimed.contains(&false) {
             let mut claimed = claimed.iter();
             let unclaimed = self.all.extract_if(.., |_| claimed.next() == Some(&false));
-            unclaimed.for_each(|mut key| key.leave(handle));
+            let left = Vec::from_iter(unclaimed.filter_map(|mut key| key.let_go(handle)));
+            let (own, time) = (handle.clone(), handle.with(|it| it.scheduler.next_boarding));
+            handle.spawn(async move {
+                own.sleep_until(time.unwrap_or(0)).await;
+                left.into_iter().for_each(|id| own.wake(id));
+            });
             self.ids = self.iter().map(|key| key.id).collect();
         }
     }
