@@ -18,7 +18,7 @@ mod sweep;
 mod turns;
 mod whole;
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -57,14 +57,24 @@ pub(crate) struct Lists {
     /// Taken to fetch much of a whole list. Its waiters get it in order.
     bulk: tokio::sync::Mutex<()>,
     sweeps: Mutex<sweep::Pace>,
+    /// How many slots there were when that was last read.
+    slots: AtomicU32,
 }
 
 impl Lists {
     pub(crate) fn new(namer: &Namer, room: Room) -> Self {
-        let (turns, held, bulk, sweeps) = Default::default();
+        let (turns, held, bulk, sweeps, slots) = Default::default();
         let gets = fetch::Gets::new(room);
         // No status record has this name, so servers never see its id.
-        Self { prefix: namer.id(Space::Status, b"long lists"), turns, held, gets, bulk, sweeps }
+        Self {
+            prefix: namer.id(Space::Status, b"long lists"),
+            turns,
+            held,
+            gets,
+            bulk,
+            sweeps,
+            slots,
+        }
     }
 
     pub(crate) fn name(&self, record: Record) -> Vec<u8> {

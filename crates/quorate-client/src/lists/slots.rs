@@ -4,8 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join, try_join_all};
 
 use super::{Record, exists, hidden, lock};
 use crate::{Client, Content, Error};
@@ -20,7 +21,16 @@ fn decode(content: &Option<Content>) -> u32 {
 
 /// How many slots there are.
 pub(super) async fn count(client: &Client) -> Result<u32, Error> {
-    Ok(decode(&client.get_content(client.lists().name(Record::Slots)).await?))
+    let count = decode(&client.get_content(client.lists().name(Record::Slots)).await?);
+    client.lists().slots.store(count, Relaxed);
+    Ok(count)
+}
+
+/// Those that are free of so many random slots below `count`.
+async fn probe(client: &Client, probes: usize, count: u32) -> Result<Vec<u32>, Error> {
+    let slots = (0..probes).filter(|_| count > 0).map(|_| rand::random_range(0..count));
+    let if_free = async |it| Ok((!exists(client, Record::Anchor(it)).await?).then_some(it));
+    try_join_all(slots.map(if_free)).await.map(|free| free.into_iter().flatten().collect())
 }
 
 /// A slot that was free a moment ago, and that every later sweep comes to. It adds that to those that
@@ -29,21 +39,23 @@ pub(super) async fn find_free(
     client: &Client,
     chosen: &Mutex<BTreeSet<u32>>,
 ) -> Result<u32, Error> {
-    let mut count = match count(client).await {
+    // The number has seldom changed, so the first probes go beside its get.
+    let likely = client.lists().slots.load(Relaxed);
+    let (count, first) = join(count(client), probe(client, PROBES[0], likely)).await;
+    let mut count = match count {
         Err(error) if error.reason().is_unreadable_record() => {
             client.delete(client.lists().name(Record::Slots)).await.map(|_| 0)?
         }
         count => count?,
     };
+    let mut first = (count == likely).then_some(first);
     loop {
-        for probes in PROBES.into_iter().filter(|_| count > 0) {
-            let slots = Vec::from_iter((0..probes).map(|_| rand::random_range(0..count)));
-            let are_taken =
-                try_join_all(slots.iter().map(|it| exists(client, Record::Anchor(*it)))).await?;
-            let mut probed = slots.into_iter().zip(are_taken);
-            if let Some((free, _)) =
-                probed.find(|(slot, is_taken)| !is_taken && lock(chosen).insert(*slot))
-            {
+        for probes in PROBES {
+            let free = match first.take() {
+                Some(free) => free?,
+                None => probe(client, probes, count).await?,
+            };
+            if let Some(free) = free.into_iter().find(|slot| lock(chosen).insert(*slot)) {
                 return Ok(free);
             }
         }

@@ -5,6 +5,8 @@
 //! intent holds only once the bytes that its two values share. A stamp is left out if it is the
 //! *origin*, the ballot of encryption, which identity writes keep, or the ballot just below that.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -60,26 +62,26 @@ enum StoredStamp {
 }
 
 /// A version, with its value's length in place of the value.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Outline {
+#[derive(BorshSerialize)]
+struct Outline<'a> {
     stamp: StoredStamp,
     content: Option<Content<u32>>,
-    extras: Extras,
+    extras: Extras<'a>,
 }
 
 /// A version's annotation, whether its deadline is shared, and its script's time. Most have none of them.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-enum Extras {
+#[derive(BorshSerialize)]
+enum Extras<'a> {
     None,
-    Untimed(Vec<u8>, bool),
-    Timed(Vec<u8>, bool, Micros),
+    Untimed(&'a [u8], bool),
+    Timed(&'a [u8], bool, Micros),
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 #[allow(clippy::large_enum_variant, reason = "it lives only while a plaintext is coded")]
-enum Lock {
+enum Lock<'a> {
     None,
-    Intent { id: AttemptId, new: Outline, source: Source, premises: Premises },
+    Intent { id: AttemptId, new: Outline<'a>, source: Source, premises: Cow<'a, Premises> },
     Old(OldId),
 }
 
@@ -103,11 +105,53 @@ impl Source {
     }
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Fields {
+#[derive(BorshSerialize)]
+struct Fields<'a> {
     space: u8,
-    version: Outline,
-    lock: Lock,
+    version: Outline<'a>,
+    lock: Lock<'a>,
+}
+
+/// Borsh can't borrow what it reads, so the types that do are read here, field by field.
+fn take<T: BorshDeserialize>(rest: &mut &[u8]) -> Option<T> {
+    T::deserialize(rest).ok()
+}
+
+impl<'a> Extras<'a> {
+    fn take(rest: &mut &'a [u8]) -> Option<Self> {
+        let annotation = |rest: &mut &'a [u8]| {
+            let length = take::<u32>(rest)?;
+            rest.split_off(..length as usize)
+        };
+        Some(match take::<u8>(rest)? {
+            0 => Self::None,
+            1 => Self::Untimed(annotation(rest)?, take(rest)?),
+            2 => Self::Timed(annotation(rest)?, take(rest)?, take(rest)?),
+            _ => return None,
+        })
+    }
+
+    fn parts(&self) -> (&'a [u8], bool, Option<Micros>) {
+        match *self {
+            Self::None => Default::default(),
+            Self::Untimed(annotation, is_shared) => (annotation, is_shared, None),
+            Self::Timed(annotation, is_shared, time) => (annotation, is_shared, Some(time)),
+        }
+    }
+}
+
+impl<'a> Lock<'a> {
+    fn take(rest: &mut &'a [u8]) -> Option<Self> {
+        Some(match take::<u8>(rest)? {
+            0 => Self::None,
+            1 => {
+                let (id, new, source) = (take(rest)?, Outline::take(rest)?, take(rest)?);
+                Self::Intent { id, new, source, premises: Cow::Owned(take(rest)?) }
+            }
+            2 => Self::Old(take(rest)?),
+            _ => return None,
+        })
+    }
 }
 
 fn with_bytes<A, B>(content: &Content<A>, bytes: B) -> Content<B> {
@@ -118,15 +162,19 @@ fn value(version: &Version) -> &[u8] {
     version.content.as_ref().map_or(&[], |content| &content.bytes)
 }
 
-impl Outline {
-    fn of(version: &Version, origin: Ballot) -> Self {
+impl<'a> Outline<'a> {
+    fn take(rest: &mut &'a [u8]) -> Option<Self> {
+        Some(Self { stamp: take(rest)?, content: take(rest)?, extras: Extras::take(rest)? })
+    }
+
+    fn of(version: &'a Version, origin: Ballot) -> Self {
         let content = version.content.as_ref().map(|it| with_bytes(it, it.bytes.len() as u32));
         let stamp = match version.stamp {
             Stamp::Written(ballot) if ballot == origin => StoredStamp::Origin,
             Stamp::Written(ballot) if ballot == origin.previous() => StoredStamp::Previous,
             other => StoredStamp::Other(other),
         };
-        let (annotation, is_shared) = (version.annotation.to_vec(), version.is_deadline_shared);
+        let (annotation, is_shared) = (&version.annotation[..], version.is_deadline_shared);
         let extras = match version.script_time {
             Some(time) => Extras::Timed(annotation, is_shared, time),
             None if annotation.is_empty() && !is_shared => Extras::None,
@@ -143,34 +191,27 @@ impl Outline {
         }
     }
 
-    /// Takes its value from the front of `values`.
-    fn fill(self, values: &mut Bytes, origin: Ballot) -> Option<Version> {
+    /// Takes its value from the front of `values`. It was read from `plaintext`.
+    fn fill(self, values: &mut Bytes, (plaintext, origin): (&Bytes, Ballot)) -> Option<Version> {
         let length = self.content.map_or(0, |content| content.bytes as usize);
         let bytes = (length <= values.len()).then(|| values.split_to(length))?;
         let content = self.content.map(|content| with_bytes(&content, bytes));
         let stamp = self.stamp(origin);
-        let (annotation, is_deadline_shared, script_time) = match self.extras {
-            Extras::None => Default::default(),
-            Extras::Untimed(annotation, is_shared) => (annotation, is_shared, None),
-            Extras::Timed(annotation, is_shared, time) => (annotation, is_shared, Some(time)),
-        };
-        Some(Version {
-            stamp,
-            content,
-            annotation: annotation.into(),
-            is_deadline_shared,
-            script_time,
-        })
+        let (annotation, is_deadline_shared, script_time) = self.extras.parts();
+        let annotation = plaintext.slice_ref(annotation);
+        Some(Version { stamp, content, annotation, is_deadline_shared, script_time })
     }
 }
 
-impl Fields {
+impl<'a> Fields<'a> {
     /// Also gives the space, and the values and the name.
-    fn of(plaintext: &[u8]) -> Option<(Self, Space, &[u8])> {
+    fn of(plaintext: &'a [u8]) -> Option<(Self, Space, &'a [u8])> {
         let (padded, &[a, b, c, d, FORMAT]) = plaintext.split_last_chunk()? else { return None };
         let (front, mut rest) =
             padded.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
-        let fields = Self::deserialize(&mut rest).ok()?;
+        let rest = &mut rest;
+        let fields =
+            Self { space: take(rest)?, version: Outline::take(rest)?, lock: Lock::take(rest)? };
         let space = *[Space::User, Space::Status, Space::Receipt].get(usize::from(fields.space))?;
         Some((fields, space, front))
     }
@@ -185,10 +226,7 @@ impl<'a> Unlocked<'a> {
         };
         let length = version.content.map_or(0, |content| content.bytes as usize);
         let (name, stamp) = (front.get(length..)?, version.stamp(origin));
-        let annotation = match &version.extras {
-            Extras::None => 0,
-            Extras::Untimed(annotation, _) | Extras::Timed(annotation, ..) => annotation.len(),
-        };
+        let annotation = version.extras.parts().0.len();
         (name.len() <= MAX_NAME && fits(length, annotation)).then_some(Self {
             space,
             name,
@@ -240,7 +278,7 @@ impl<N: AsRef<[u8]>> Plaintext<N> {
                     Source::Shared => {}
                     Source::Delta(delta) => parts.extend(delta.literals(value(new))),
                 }
-                let (new, premises) = (Outline::of(new, origin), premises.clone());
+                let (new, premises) = (Outline::of(new, origin), Cow::Borrowed(premises));
                 (old, Lock::Intent { id: *id, new, source, premises })
             }
         };
@@ -273,24 +311,30 @@ impl Plaintext {
     fn decode_own(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
         let (Fields { version, lock, .. }, space, front) = Fields::of(plaintext)?;
         let mut front = plaintext.slice_ref(front);
-        let version = version.fill(&mut front, origin)?;
+        let whence = (plaintext, origin);
+        let version = version.fill(&mut front, whence)?;
         let body = match lock {
             Lock::None => Body::Plain(version),
             Lock::Old(id) => Body::OldIntent(id, version),
             Lock::Intent { id, new, source, premises } => {
                 let new = match source {
-                    Source::Whole => new.fill(&mut front, origin)?,
+                    Source::Whole => new.fill(&mut front, whence)?,
                     Source::Shared => {
-                        new.fill(&mut plaintext.slice_ref(value(&version)), origin)?
+                        new.fill(&mut plaintext.slice_ref(value(&version)), whence)?
                     }
                     Source::Delta(delta) => {
                         let (mut rest, length) = (&front[..], new.content?.bytes as usize);
                         let whole = delta.apply(value(&version), &mut rest, length)?;
                         front = plaintext.slice_ref(rest);
-                        new.fill(&mut whole.into(), origin)?
+                        new.fill(&mut whole.into(), whence)?
                     }
                 };
-                Body::Intent(Box::new(Intent { id, old: version, new, premises }))
+                Body::Intent(Box::new(Intent {
+                    id,
+                    old: version,
+                    new,
+                    premises: premises.into_owned(),
+                }))
             }
         };
         Some(Self { space, name: front, body })

@@ -67,7 +67,7 @@ pub(crate) async fn run(
     };
     let read_clock = async |keys: &[Declared]| {
         let reading = Reading::take(resources.client_until(deadline), first_name(keys));
-        Ok::<_, Failure>(while_wanted(transaction.judge(), latest, reading).await??)
+        Ok::<_, Failure>(Box::pin(while_wanted(transaction.judge(), latest, reading)).await??)
     };
     let needs_time =
         transaction.needs_time() || transaction.scripts().any(|eval| eval.habits.needs_time.get());
@@ -114,7 +114,7 @@ pub(crate) async fn run(
             Some(Ran::InDoubt(doubted, _)) => {
                 let passed =
                     await_deadline((resources.clone(), deadline), first_name(&keys), doubted);
-                (Some(while_wanted(transaction.judge(), deadline, passed).await??), None)
+                (Some(Box::pin(while_wanted(transaction.judge(), deadline, passed)).await??), None)
             }
             Some(Ran::NeedsKeys(next, aim)) => {
                 let Some(is_taken) = &transaction.taken else {
@@ -187,7 +187,7 @@ async fn commit(
             return timeout_at(latest, ran).await.map(Some).map_err(|_| too_slow());
         }
         [Declared { may_write: true, name, .. }] if may_update => {
-            let update = || update(resources, name, function.clone(), (deadline, latest));
+            let update = || Box::pin(update(resources, name, function.clone(), (deadline, latest)));
             if let Some(ran) = update().await? {
                 return Ok(Some(ran));
             }

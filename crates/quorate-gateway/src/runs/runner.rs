@@ -22,8 +22,6 @@ pub(super) struct Runner {
     /// Where each run gets its time.
     pub(super) clock: Option<Reading>,
     aim: Option<Aim>,
-    /// For the values that a kept run was shown, and the client's copy of them.
-    room: Reservation,
     kept: Option<Kept>,
 }
 
@@ -33,12 +31,13 @@ struct Kept {
     /// The version of the pages.
     pages: usize,
     run: MaybeDone<BoxFuture<'static, Ran>>,
+    /// For the values that it was shown, and the client's copy of them.
+    _room: Reservation,
 }
 
 impl Runner {
     pub(super) fn new(job: Job, clock: Option<Reading>, aim: Option<Aim>) -> Self {
-        let room = Account::new(job.scope.resources.budget.clone()).reservation();
-        Self { job: job.into(), clock, aim, room, kept: None }
+        Self { job: job.into(), clock, aim, kept: None }
     }
 
     /// The result for keys that are as `shown`, if it is quick or known. Otherwise [`Self::poll_pending`] makes
@@ -59,11 +58,12 @@ impl Runner {
             return Some(ran);
         }
         let bytes: usize = shown.values.iter().flatten().map(|value| 2 * value.bytes.len()).sum();
-        self.room.clear();
-        if !self.room.grow(bytes.min(CONNECTION_BYTES), true) {
+        self.kept = None;
+        let mut room = Account::new(self.job.scope.resources.budget.clone()).reservation();
+        if !room.grow(bytes.min(CONNECTION_BYTES), true) {
             return Some(Ran::overloaded(NO_MEMORY));
         }
-        self.kept = Some(Kept { shown, pages, run: maybe_done(run) });
+        self.kept = Some(Kept { shown, pages, run: maybe_done(run), _room: room });
         None
     }
 
