@@ -260,3 +260,18 @@ fn an_attempt_that_follows_an_aborted_commit_builds_on_the_old_value() {
     world.pass(SECOND);
     assert_eq!(world.stored("hot").unwrap().bytes, [2]);
 }
+
+#[test]
+fn a_key_that_does_not_answer_holds_up_only_the_members_that_are_connected_to_it() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    let first = world.set(&client, "a b", (0, None));
+    world.pass(MILLISECOND);
+    let [stuck, tied, free, also_free] =
+        ["a stuck", "a c", "b d", "b e"].map(|keys| world.set(&client, keys, (1, None)));
+    world.hold(|key, _| key == id(Space::User, b"stuck"));
+    assert!([first, free, also_free].into_iter().all(|call| world.wait(call).is_ok()));
+    assert_eq!(world.stored("c"), None);
+    world.heal();
+    assert!(world.wait(stuck).is_ok() && world.wait(tied).is_ok());
+}

@@ -1,8 +1,8 @@
 //! Orders one client's transactions, and merges those that have waited.
 //!
 //! A transaction waits while an attempt of this client has a key that it would lock, or an earlier
-//! transaction waits for one. Those that can go on at the same time become the *members* of one
-//! attempt, so a hot key is locked once for hundreds of them.
+//! transaction waits for one. Those that can go on at the same time, and are connected by their keys, become the
+//! *members* of one attempt. So a hot key is locked once for hundreds of them, and a rival there holds up no others.
 //!
 //! While the client paces its batches, attempts begin together in *epochs*, just before a batch leaves. They then
 //! share their lookups and the writes of one status record. Those with no key in common still fail apart.
@@ -305,11 +305,9 @@ impl Scheduler {
             self.waiting.rotate_right(has_priority.into());
         }
         while self.has_moved {
-            let members = self.next_members(now);
-            self.has_moved = !members.is_empty();
-            if self.has_moved {
-                self.start(handle, members);
-            }
+            let attempts = self.next_attempts(now);
+            self.has_moved = !attempts.is_empty();
+            attempts.into_iter().for_each(|members| self.start(handle, members));
         }
     }
 
@@ -327,9 +325,9 @@ impl Scheduler {
     }
 
     /// Takes the members that can go on together, and leaves the others in their order.
-    fn next_members(&mut self, now: Micros) -> Vec<Member> {
+    fn next_attempts(&mut self, now: Micros) -> Vec<Vec<Member>> {
         let (mut members, mut read) = (Vec::<Member>::new(), BTreeSet::new());
-        let mut locked = Table::<Id, ()>::with_hasher(self.taken.hasher().clone());
+        let mut locked = Table::<Id, usize>::with_hasher(self.taken.hasher().clone());
         self.wanted.clear();
         for mut member in std::mem::take(&mut self.waiting) {
             self.lock_reads(&mut member, now);
@@ -352,7 +350,7 @@ impl Scheduler {
                 member.claims.iter_mut().for_each(|claim| claim.locks = must_lock(claim));
                 for claim in &member.claims {
                     match claim.locks {
-                        true => _ = locked.insert(claim.id, ()),
+                        true => _ = locked.entry(claim.id).or_insert(members.len()),
                         false => _ = read.insert(claim.id),
                     }
                 }
@@ -361,7 +359,7 @@ impl Scheduler {
                 self.enqueue(member);
             }
         }
-        members
+        connected(members, &locked)
     }
 
     /// Lets later attempts have the keys of one that sends no more intents. It `has_locked` some of them.
@@ -401,6 +399,30 @@ impl Scheduler {
             self.plan_epoch(handle);
         }
     }
+}
+
+/// Splits members, in their order, into the most parts of which none claims a key that another locks. `lockers` has the
+/// place of the first that locks each key.
+fn connected(members: Vec<Member>, lockers: &Table<Id, usize>) -> Vec<Vec<Member>> {
+    // Each place leads to an earlier one of its part, or to itself.
+    let mut leads = Vec::from_iter(0..members.len());
+    let first = |leads: &mut [usize], mut place: usize| {
+        while leads[place] != place {
+            (leads[place], place) = (leads[leads[place]], leads[place]);
+        }
+        place
+    };
+    for (place, member) in members.iter().enumerate() {
+        for &locker in member.claims.iter().filter_map(|claim| lockers.get(&claim.id)) {
+            let (one, other) = (first(&mut leads, place), first(&mut leads, locker));
+            leads[one.max(other)] = one.min(other);
+        }
+    }
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    for (place, member) in members.into_iter().enumerate() {
+        parts.entry(first(&mut leads, place)).or_default().push(member);
+    }
+    parts.into_values().collect()
 }
 
 /// Makes attempts at a transaction until one ends it, or the deadline does.
