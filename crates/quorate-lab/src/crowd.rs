@@ -26,6 +26,9 @@ pub struct Args {
     /// How many commands each sends together, before it waits for their replies.
     #[arg(long, default_value_t = 1)]
     depth: usize,
+    /// Send no more than this many times a second in all.
+    #[arg(long)]
+    rate: Option<f64>,
     /// Seconds before the rate is measured. Errors count from the start.
     #[arg(long, default_value_t = 3)]
     warmup: u64,
@@ -44,6 +47,8 @@ struct Counts {
     succeeded: u64,
     /// By their text, with no transaction's id.
     errors: BTreeMap<String, u64>,
+    /// The median, the 99th percentile and the longest of the measured calls that succeeded.
+    milliseconds: Vec<f32>,
 }
 
 impl Args {
@@ -65,17 +70,29 @@ impl Args {
         for counts in try_join_all(runs).await? {
             total.per_second += counts.per_second;
             total.succeeded += counts.succeeded;
+            total.milliseconds.extend(counts.milliseconds);
             for (error, count) in counts.errors {
                 *total.errors.entry(error).or_default() += count;
             }
         }
+        let mut all = std::mem::take(&mut total.milliseconds);
+        all.sort_unstable_by(f32::total_cmp);
+        let places = [50, 99, 100].map(|percent| all.len().saturating_sub(1) * percent / 100);
+        total.milliseconds.extend(places.into_iter().filter_map(|place| all.get(place)));
         Ok(total)
     }
 
     async fn repeat(&self, mut caller: Caller, number: usize, start: Instant) -> Result<Counts> {
         let measured = start..start + Duration::from_secs(self.duration);
         let mut counts = Counts::default();
+        let gap = Duration::from_secs_f64(self.rate.map_or(0.0, |it| self.callers as f64 / it));
+        let mut due = Instant::now() + gap.mul_f64(number as f64 / self.callers as f64);
         while Instant::now() < measured.end {
+            if Instant::now() < due {
+                tokio::time::sleep_until(due).await;
+            }
+            let sent = Instant::now();
+            due = sent + gap;
             let requests = (0..self.depth).map(|place| self.request(number * self.depth + place));
             caller.stream.write_all(&Vec::from_iter(requests).concat()).await?;
             for _ in 0..self.depth {
@@ -87,6 +104,7 @@ impl Args {
                 counts.succeeded += 1;
                 if measured.contains(&Instant::now()) {
                     counts.per_second += 1.0 / self.duration as f64;
+                    counts.milliseconds.push(sent.elapsed().as_secs_f32() * 1000.0);
                 }
             }
         }
