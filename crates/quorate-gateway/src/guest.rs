@@ -32,7 +32,7 @@ pub(crate) struct Question {
     pub(crate) proposal: Proposal,
 }
 
-/// Takes questions to a link. It closes when the link ends.
+/// Takes questions to a link. It closes when the link ends, or its origin is late with an answer.
 pub(crate) type Questions = mpsc::UnboundedSender<(Question, oneshot::Sender<bool>)>;
 
 pub(crate) struct Guest {
@@ -60,9 +60,13 @@ impl Guest {
         self.caller.0.later(received, self.caller.1.elapsed().as_micros() as Micros)
     }
 
-    /// A command whose link has ended writes nothing, since its lack of consent would abort the others too.
+    pub(crate) fn is_dismissed(&self) -> bool {
+        self.questions.is_closed()
+    }
+
+    /// A command that is dismissed writes nothing, since its lack of consent would abort the others too.
     pub(crate) fn admits(&self, received: Received, cutoffs: &Cutoffs) -> bool {
-        let is_admitted = !self.questions.is_closed() && !cutoffs.end(&self.write(received));
+        let is_admitted = !self.is_dismissed() && !cutoffs.end(&self.write(received));
         let (check, admitted) =
             ((received, cutoffs.encode()), &mut self.progress().proposal.admitted);
         if is_admitted && admitted.last() != Some(&check) {

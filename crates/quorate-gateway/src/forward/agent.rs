@@ -19,9 +19,10 @@ use tokio_util::either::Either;
 use tokio_util::task::TaskTracker;
 
 use super::host::Host;
+use super::patience::Patience;
 use super::pipe::Pipe;
 use super::share::Share;
-use super::{Ending, Finish, Homes, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
+use super::{Ending, Finish, Homes, PROTOCOL, Request, Response, Settings};
 use crate::budget::{Account, Budget};
 use crate::found::Done;
 use crate::listener::Listener;
@@ -32,6 +33,8 @@ use crate::store::{Operation, Queue, Store};
 
 /// Strangers can hold this many descriptors, each for a timeout.
 const HANDSHAKES: usize = 32;
+/// A link ends once its origin has owed an answer for so many ticks. One that was only paused keeps its homes.
+const LONGEST_PAUSE: u32 = 256;
 
 pub(crate) struct Agent {
     pub(crate) homes: Arc<Homes>,
@@ -63,19 +66,19 @@ impl Agent {
 
     pub(super) async fn serve(&self, mut pipe: Pipe, settings: Settings) -> io::Result<()> {
         let (mut queue, mut ended) = (settings.clients.queue(), Default::default());
-        let (questions, mut unasked) = mpsc::unbounded_channel();
+        let (mut questions, mut unasked) = mpsc::unbounded_channel();
         let account = Account::new(self.budget.clone());
         let host = Host {
             homes: self.homes.clone(),
             resources: Resources::new(settings.clients.clone(), &account.reservation()),
             scripts: self.scripts.clone(),
             account,
-            questions,
             origin: rand::random(),
         };
         let (mut jobs, mut unknown) = (FuturesUnordered::new(), Vec::new());
         // Who waits for the answer to each question, and the tick at which that was asked.
-        let mut asked = VecDeque::<(oneshot::Sender<bool>, u32)>::new();
+        let mut asked = VecDeque::<(Option<oneshot::Sender<bool>>, u32)>::new();
+        let mut patience = Patience::FOR_ORIGIN;
         let (mut ticks, mut tick, mut news_told) = (settings.ticks(), 0_u32, 0);
         let mut own = self.homes.share.subscribe();
         let first = Some(*own.borrow_and_update()).filter(|it| *it != Share::ALL);
@@ -97,11 +100,17 @@ impl Agent {
             pipe.receive(cx, |request| match request {
                 Request::Get(id, key) => queue.push(id.into(), &key, Operation::Get, deadline),
                 Request::Run(number, left, job) => {
-                    let finish = host.run(number, job, now + Duration::from_micros(left));
+                    let finish = host.run(
+                        (number, job),
+                        questions.clone(),
+                        now + Duration::from_micros(left),
+                    );
                     jobs.push(finish.map(move |finish| Response::Finished(number, finish)));
                 }
                 Request::Consent(is_given) => {
-                    asked.pop_front().into_iter().for_each(|(answer, _)| _ = answer.send(is_given))
+                    let Some((answer, since)) = asked.pop_front() else { return };
+                    patience.answered(tick.wrapping_sub(since).saturating_sub(1) as f32);
+                    answer.into_iter().for_each(|answer| _ = answer.send(is_given));
                 }
                 Request::Ping => is_pinged = true,
                 Request::Unknown(number) => unknown.push(number),
@@ -126,12 +135,14 @@ impl Agent {
                 } else {
                     return Poll::Ready(Ok(()));
                 }
-                // The origin holds up every write that is merged with its own.
-                if asked
-                    .front()
-                    .is_some_and(|(_, since)| tick.wrapping_sub(*since) > SILENT_TICKS.1)
-                {
+                let age = |it: Option<&(_, u32)>| it.map_or(0, |it| tick.wrapping_sub(it.1));
+                patience.tick();
+                if age(asked.front()) > LONGEST_PAUSE {
                     return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+                } else if patience.has_ended(age(asked.iter().find(|it| it.0.is_some()))) {
+                    // The origin holds up every write that is merged with its own.
+                    (questions, unasked) = mpsc::unbounded_channel();
+                    asked.iter_mut().for_each(|(answer, _)| *answer = None);
                 }
                 let news = self.homes.with_hot(|keys| keys.news(&mut news_told));
                 if !news.is_empty() {
@@ -140,7 +151,7 @@ impl Agent {
             }
             while let Poll::Ready(Some((question, answer))) = unasked.poll_recv(cx) {
                 write_frame(&mut pipe.output, &Response::Question(question));
-                asked.push_back((answer, tick));
+                asked.push_back((Some(answer), tick));
             }
             while let Poll::Ready(Some(finished)) = jobs.poll_next_unpin(cx) {
                 write_frame(&mut pipe.output, &finished);

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::link::Link;
 use super::{Finish, Job, Settings};
-use crate::transact::latest;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How many names are tried for each group. One that has no slots gets none.
@@ -30,19 +29,21 @@ pub(super) fn suspect(link: &Arc<Link>, settings: &Settings) {
             let fault = fault_of(&link, &settings).await;
             is_suspect = fault.is_some();
             link.avoid(fault);
-            sleep(CHECK_EVERY).await;
+            sleep(if is_suspect { CHECK_EVERY } else { settings.timeout / 8 }).await;
         }
     });
 }
 
 async fn fault_of(link: &Arc<Link>, settings: &Settings) -> Option<Arc<str>> {
-    let client = &settings.client().with_timeout(settings.timeout / 2);
+    let (client, began) = (&settings.client().with_timeout(settings.timeout / 2), Instant::now());
     let read = |key: Bytes| async move { client.times(&key).await.ok().map(|_| key) };
     let keys = join_all(key_of_each_group(client).into_iter().map(read)).await;
     let keys = Some(Vec::from_iter(keys.into_iter().flatten())).filter(|keys| !keys.is_empty())?;
-    let deadline = Instant::now() + settings.timeout / 2;
+    // A write that is withdrawn after that has time for the next home.
+    let time = (4 * began.elapsed()).clamp(settings.timeout / 5, settings.timeout / 2);
+    let deadline = Instant::now() + time;
     let sent = link.clone().run(Job::Check(keys), deadline, None);
-    match sent.finish(sleep_until(latest(deadline))).await.0 {
+    match sent.finish(sleep_until(deadline + settings.timeout / 4)).await.0 {
         Finish::Failed(failure) if !failure.is_overload => Some(failure.cause),
         _ => None,
     }

@@ -250,7 +250,7 @@ impl Errand {
                         None => return Ok(Err(self.unknown(effect))),
                     }
                 }
-                (Finish::Unknown | Finish::Committed, None) => {}
+                (Finish::Unknown | Finish::Committed, None) | (Finish::Dismissed, _) => {}
             }
             let is_awaited = Instant::now() < caller.due || !caller.sender.leaving.is_cancelled();
             // An attempt that times out at the next home holds the key until it has been rolled back.

@@ -25,9 +25,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::hot::HotKeys;
 use super::link::{Link, Peer};
+use super::patience::Patience;
 use super::resolver::Resolver;
 use super::share::{Share, Sharer};
-use super::{SILENT_TICKS, Settings, roster};
+use super::{Settings, roster};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// An update takes a round for each rival, and about two at a home. So with fewer gateways than this it
@@ -146,7 +147,7 @@ impl State {
 impl Homes {
     pub(crate) fn new(settings: Settings, registry: &mut Registry) -> Arc<Self> {
         let (hot, routes, recent, crossed, tied_until, crossed_until) = Default::default();
-        let sharer = Sharer::new(settings.tick() * (SILENT_TICKS.0 + 1));
+        let sharer = Sharer::new(settings.tick() * Patience::FOR_HOME.least());
         let state =
             State { hot, routes, recent, crossed, tied_until, crossed_until, sharer }.into();
         let (others, met_rival, share, resolver, links_up, sent, hosted) = Default::default();

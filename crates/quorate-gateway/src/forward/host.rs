@@ -35,7 +35,6 @@ pub(super) struct Host {
     pub(super) scripts: Arc<Scripts>,
     /// The origin may hold as much memory as one connection.
     pub(super) account: Account,
-    pub(super) questions: Questions,
     /// Tells it from the other origins.
     pub(super) origin: u64,
 }
@@ -47,7 +46,12 @@ impl Proposed for Vec<Outcome> {
 }
 
 impl Host {
-    pub(super) async fn run(&self, number: u64, job: Job, deadline: Instant) -> Finish {
+    pub(super) async fn run(
+        &self,
+        (number, job): (u64, Job),
+        questions: Questions,
+        deadline: Instant,
+    ) -> Finish {
         let (hot, caller, work) = match job {
             Job::Write { hot, caller, work } => (hot, caller, work),
             Job::Check(keys) => {
@@ -70,12 +74,13 @@ impl Host {
         if !borsh::object_length(&work).is_ok_and(|bytes| held.grow(OVERHEAD + bytes, true)) {
             return Finish::Failed(Error::from(Cause::Overloaded).into());
         }
-        let guest = Guest::new(number, caller, self.questions.clone());
+        let guest = Guest::new(number, caller, questions);
         match self.write(work, Judge::Guest(guest.clone()), deadline).await {
             _ if guest.has_written() => Finish::Committed,
+            Err(failure) if failure.outcome_unknown => Finish::Unknown,
+            _ if guest.is_dismissed() => Finish::Dismissed,
             Ok(replies) if replies.is_empty() => Finish::Declined,
             Ok(replies) => Finish::Read(replies),
-            Err(failure) if failure.outcome_unknown => Finish::Unknown,
             Err(failure) => Finish::Failed(failure),
         }
     }

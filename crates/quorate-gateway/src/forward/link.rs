@@ -21,14 +21,15 @@ use tokio_rustls::TlsConnector;
 
 use super::errand::Assent;
 use super::hot::HotKeys;
+use super::patience::Patience;
 use super::pipe::Pipe;
 use super::share::Share;
-use super::{Ending, Finish, Homes, Job, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
+use super::{Ending, Finish, Homes, Job, PROTOCOL, Request, Response, Settings, checks};
 use crate::guest::Question;
 
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
-/// What each tick leaves of the longest time that the peer has lately taken to answer.
-const FORGETTING: f32 = 0.99;
+/// A home is checked once it has had jobs for so many ticks, and has got none done.
+const STALLED_TICKS: u32 = 4;
 const NO_HOME: &str = "can't use a gateway as a home; on another machine it needs --peer-listen";
 
 /// Where one connection's forwarded gets end, each under its slot.
@@ -118,6 +119,11 @@ impl State {
             _ = waiter.send((finish, assent));
         }
     }
+
+    fn withdraw_jobs(&mut self) {
+        let jobs = self.jobs.drain();
+        jobs.for_each(|(_, (waiter, assent))| _ = waiter.send((Finish::Unknown, assent)));
+    }
 }
 
 /// A job that has been sent. If this is dropped, the job runs on.
@@ -195,10 +201,13 @@ impl Link {
         self.checks.clone().try_acquire_owned().ok()
     }
 
-    /// Has writes go elsewhere while the peer has a `fault`.
+    /// Has writes go elsewhere while the peer has a `fault`, also those that it has been sent.
     pub(super) fn avoid(&self, fault: Option<Arc<str>>) {
         match (self.is_avoided.swap(fault.is_some(), Relaxed), fault) {
-            (false, Some(cause)) => tracing::warn!(peer = self.address, %cause, "avoiding a home"),
+            (false, Some(cause)) => {
+                tracing::warn!(peer = self.address, %cause, "avoiding a home");
+                self.state().withdraw_jobs();
+            }
             (true, None) => tracing::info!(peer = self.address, "using a home again"),
             _ => {}
         }
@@ -237,11 +246,9 @@ impl Link {
 
     fn take_down(&self) {
         let mut state = self.state();
+        state.withdraw_jobs();
         let empty = State { jobs_sent: state.jobs_sent, ..State::default() };
         let lost = std::mem::replace(&mut *state, empty);
-        lost.jobs
-            .into_values()
-            .for_each(|(waiter, assent)| _ = waiter.send((Finish::Unknown, assent)));
         drop(state);
         self.links_up.dec_by((lost.phase == Phase::Up).into());
         lost.gets.into_iter().for_each(|(_, waiter)| waiter.end(Ending::Declined));
@@ -280,13 +287,17 @@ impl Keeper {
         let dialled = Instant::now();
         let mut pipe = timeout(patience, dial(&self.peer.address, &key)).await??;
         let (mut ticks, mut silence, mut responses) = (self.settings.ticks(), 0_u32, Vec::new());
-        // The longest that the peer has lately been silent, in ticks. A handshake takes two round trips.
-        let mut longest = dialled.elapsed().div_duration_f32(2 * self.settings.tick());
+        let (mut patience, mut stall) = (Patience::FOR_HOME, 0_u32);
+        // A handshake takes two round trips.
+        patience.answered(dialled.elapsed().div_duration_f32(2 * self.settings.tick()));
         let turn = |cx: &mut Context| {
             self.settings.check_link()?;
             let received = pipe.receive(cx, |response| responses.push(response));
             for response in responses.drain(..) {
-                (longest, silence) = (longest.max(silence.max(1) as f32 - 1.0), 0);
+                patience.answered(std::mem::take(&mut silence).saturating_sub(1) as f32);
+                if matches!(response, Response::Finished(_, Finish::Committed | Finish::Read(_))) {
+                    stall = 0;
+                }
                 if matches!(response, Response::Hello(nonce) if nonce == self.settings.nonce) {
                     return Poll::Ready(Ok(()));
                 }
@@ -299,13 +310,17 @@ impl Keeper {
                 is_up && state.gets.is_empty() && state.jobs.is_empty() && !state.wants_pong;
             while ticks.poll_tick(cx).is_ready() {
                 silence = if is_done { 0 } else { silence + 1 };
-                longest *= FORGETTING;
+                stall = if state.jobs.is_empty() { 0 } else { stall + 1 };
+                patience.tick();
+                if stall >= STALLED_TICKS {
+                    checks::suspect(&self.link, &self.settings);
+                }
                 if silence == 1 {
                     write_frame(&mut pipe.output, &Request::Ping);
                 }
             }
             state.is_late = silence > 1;
-            if silence > SILENT_TICKS.1.min(SILENT_TICKS.0 + (2.0 * longest) as u32) {
+            if patience.has_ended(silence) {
                 return Poll::Ready(Err(io::Error::other("it is silent")));
             } else if is_up {
                 pipe.output.append(&mut state.output);

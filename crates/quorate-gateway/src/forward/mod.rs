@@ -18,6 +18,7 @@ mod host;
 mod hot;
 mod link;
 mod origin;
+mod patience;
 mod pipe;
 mod resolver;
 mod roster;
@@ -54,9 +55,6 @@ use crate::transaction::Packed;
 
 /// Links are part of the [wire](quorate_protocol::wire::VERSION), and have its version.
 const PROTOCOL: &str = "quorate/7/forward";
-/// A link ends once the other side has owed an answer for more [ticks](Settings::ticks) than this. An origin waits for
-/// as few as the first, if its agent has lately been prompt.
-const SILENT_TICKS: (u32, u32) = (3, 8);
 /// A write runs at its origin if its request or its replies have more bytes than this.
 const MAX_FORWARDED: usize = 256 << 10;
 
@@ -179,4 +177,6 @@ enum Finish {
     Unknown,
     /// The agent's release does not know the job, and so has run none of it.
     Unsupported,
+    /// It is not applied, since its origin was late with some consent. It may be sent again.
+    Dismissed,
 }
