@@ -1,5 +1,7 @@
 //! Hashes, keys and signatures. Nothing can be hashed or signed without a domain.
 
+mod hash;
+
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -8,7 +10,6 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::CryptoRng;
-use sha2::{Digest as _, Sha256};
 use zeroize::Zeroizing;
 
 /// Defines a fixed-size byte string that prints and parses as hexadecimal.
@@ -16,8 +17,23 @@ macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $length:expr) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
+
+        // Derived ones are not inlined, and then copy through a call.
+        impl borsh::BorshSerialize for $name {
+            #[inline(always)]
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                writer.write_all(&self.0)
+            }
+        }
+
+        impl borsh::BorshDeserialize for $name {
+            #[inline(always)]
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+                let mut bytes = [0; $length];
+                reader.read_exact(&mut bytes).map(|()| Self(bytes))
+            }
+        }
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -102,60 +118,6 @@ pub enum HashDomain {
     Incarnation = 17,
     /// An incarnation's tag, as the last sibling in a vote's path.
     Tag = 18,
-}
-
-/// Gathers a value's fields, since the library takes one long piece much faster than many short ones.
-struct Hasher {
-    state: Sha256,
-    pending: [u8; 192],
-    length: usize,
-}
-
-impl Hasher {
-    #[inline(never)]
-    fn take_long(&mut self, bytes: &[u8]) {
-        self.state.update(&self.pending[..std::mem::take(&mut self.length)]);
-        self.state.update(bytes);
-    }
-
-    #[inline(never)]
-    fn finish(&mut self) -> Digest {
-        self.state.update(&self.pending[..self.length]);
-        Digest(*self.state.finalize_reset().first_chunk().expect("SHA-256 has 32 bytes"))
-    }
-}
-
-impl std::io::Write for Hasher {
-    #[inline(always)]
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        match self.pending.get_mut(self.length..self.length + bytes.len()) {
-            Some(room) => {
-                room.copy_from_slice(bytes);
-                self.length += bytes.len();
-            }
-            None => self.take_long(bytes),
-        }
-        Ok(bytes.len())
-    }
-
-    #[inline(always)]
-    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
-        self.write(bytes).map(drop)
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
-}
-
-impl Digest {
-    /// Hashes the canonical encoding of `value`.
-    #[inline]
-    pub fn of(domain: HashDomain, value: &(impl BorshSerialize + ?Sized)) -> Self {
-        let mut hasher = Hasher { state: Sha256::new(), pending: [0; _], length: 0 };
-        (domain as u8, value).serialize(&mut hasher).expect("hashing can't fail");
-        hasher.finish()
-    }
 }
 
 /// The canonical encoding of `value`.

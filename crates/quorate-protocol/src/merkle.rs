@@ -10,6 +10,7 @@ use crate::crypto::{Digest, HashDomain};
 
 /// The most siblings that a path may have.
 pub const MAX_DEPTH: usize = 16;
+const NODE: HashDomain = HashDomain::MerkleNode;
 
 /// A tree over one or more leaves.
 #[derive(Debug)]
@@ -31,7 +32,7 @@ pub struct Path {
 
 #[inline]
 fn join(left: &Digest, right: &Digest) -> Digest {
-    Digest::of(HashDomain::MerkleNode, &(left, right))
+    Digest::of(NODE, &(left, right))
 }
 
 impl Tree {
@@ -46,11 +47,10 @@ impl Tree {
         let mut start = 0;
         while tree.nodes.len() - start > 1 {
             let end = tree.nodes.len();
-            for left in (start..end).step_by(2) {
-                let node = tree.nodes[left];
-                let lone = left + 1 == end;
-                tree.nodes.push(if lone { node } else { join(&node, &tree.nodes[left + 1]) });
-            }
+            let (pairs, lone) = ((end - start) / 2, tree.nodes[end - 1]);
+            tree.nodes.resize(end + (end - start).div_ceil(2), lone);
+            let (below, level) = tree.nodes[start..].split_at_mut(end - start);
+            Digest::of_all(NODE, &mut level[..pairs], |at| (&below[2 * at], &below[2 * at + 1]));
             start = end;
         }
         tree

@@ -123,9 +123,8 @@ impl HashedBatch {
             && ids.is_sorted_by(|a, b| a < b)
             && writes.iter().all(|(_, write)| is_new(write) && write.is_well_formed());
         is_well_formed.then(|| {
-            let hash =
-                |(id, write)| HashedWrite::new(Key { namespace: writer.namespace, id }, write);
-            let writes: Vec<_> = writes.into_iter().map(hash).collect();
+            let keyed = |(id, write)| (Key { namespace: writer.namespace, id }, write);
+            let writes = HashedWrite::all(writes.into_iter().map(keyed));
             Self { writer, tree: tree_of(&writes), weight: weight_of(&writes), writes, signature }
         })
     }

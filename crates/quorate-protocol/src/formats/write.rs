@@ -8,7 +8,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::ballot::{Ballot, Form, Rank};
 use crate::crypto::{Digest, HashDomain};
@@ -198,16 +198,28 @@ impl Header {
 
     /// The fingerprint of the write of `key` with this header, whose ciphertext has this digest.
     pub fn fingerprint(&self, key: &Key, digest: &Digest) -> Fingerprint {
-        let Self { ballot, inherited_origin, discard, trail, flags } = self;
-        match ballot.record_version() {
+        self.fingerprint_from(
+            key,
+            digest,
+            Digest::of(HashDomain::Write, &self.covered(key, digest)),
+        )
+    }
+
+    #[inline(always)]
+    fn covered(&self, key: &Key, digest: &Digest) -> impl BorshSerialize {
+        let Self { ballot, inherited_origin, discard, trail, flags: _ } = self;
+        (key, ballot, inherited_origin, discard, trail, digest)
+    }
+
+    /// The same, given the hash of what a write's fingerprint [covers](Header::covered).
+    #[inline]
+    fn fingerprint_from(&self, key: &Key, digest: &Digest, covered: Digest) -> Fingerprint {
+        match self.ballot.record_version() {
             // A record's leaf covers no other field, so a header that sets one must not get it.
             Some(version) if *self == Self::of_record(version) => {
                 Fingerprint::of(&Stamp { version, digest: *digest }.leaf(key))
             }
-            _ => {
-                let covered = (key, ballot, inherited_origin, discard, trail, digest);
-                flags.join(Digest::of(HashDomain::Write, &covered))
-            }
+            _ => self.flags.join(covered),
         }
     }
 }
@@ -266,6 +278,27 @@ impl HashedWrite {
         let digest = Digest::of(HashDomain::Ciphertext, &ciphertext[..]);
         let fingerprint = header.fingerprint(&key, &digest);
         Self { key, link: Link { header, digest }, ciphertext, fingerprint }
+    }
+
+    /// The same for many, at under half of the cost.
+    pub fn all(writes: impl Iterator<Item = (Key, Write)>) -> Vec<Self> {
+        let (digest, fingerprint) = (Digest([0; _]), Fingerprint::ABSENT);
+        let mut all = Vec::from_iter(writes.map(|(key, Write { header, ciphertext })| Self {
+            key,
+            link: Link { header, digest },
+            ciphertext,
+            fingerprint,
+        }));
+        let mut hashes: SmallVec<[_; 256]> = smallvec![digest; all.len()];
+        Digest::of_all(HashDomain::Ciphertext, &mut hashes, |at| &all[at].ciphertext[..]);
+        all.iter_mut().zip(&hashes).for_each(|(it, digest)| it.link.digest = *digest);
+        Digest::of_all(HashDomain::Write, &mut hashes, |at| {
+            all[at].link.header.covered(&all[at].key, &all[at].link.digest)
+        });
+        for (Self { key, link, fingerprint, .. }, covered) in all.iter_mut().zip(&hashes) {
+            *fingerprint = link.header.fingerprint_from(key, &link.digest, *covered);
+        }
+        all
     }
 
     /// Gives a new write its flags.

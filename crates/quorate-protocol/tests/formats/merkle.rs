@@ -2,6 +2,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use quorate_protocol::crypto::{Digest, HashDomain};
 use quorate_protocol::merkle::{MAX_DEPTH, Path, Tree};
+use sha2::{Digest as _, Sha256};
 
 fn leaf(index: usize) -> Digest {
     Digest::of(HashDomain::Record, &(index as u64))
@@ -45,6 +46,26 @@ proptest! {
         paths[3].siblings.push(leaf(index));
         for path in paths {
             prop_assert_ne!(path.root(leaf(index)), Some(tree.root()));
+        }
+    }
+}
+
+proptest! {
+    /// Lengths lie on both sides of each boundary of the padding, and runs on both sides of a full set of lanes.
+    #[test]
+    fn hashing_side_by_side_changes_no_digest(
+        lengths in prop::collection::vec(prop_oneof![0..140usize, 16_000..16_100usize], 1..4),
+        picks in prop::collection::vec(any::<(Index, u8)>(), 0..100),
+    ) {
+        let value = |(length, seed): &(Index, u8)| {
+            Vec::from_iter((0..*length.get(&lengths)).map(|at| seed.wrapping_add(at as u8)))
+        };
+        let values = Vec::from_iter(picks.iter().map(value));
+        let mut digests = vec![leaf(0); values.len()];
+        Digest::of_all(HashDomain::Facts, &mut digests, |at| &values[at]);
+        for (digest, value) in digests.iter().zip(&values) {
+            let whole = Sha256::digest(borsh::to_vec(&(HashDomain::Facts as u8, value)).unwrap());
+            prop_assert!(whole.starts_with(&digest.0));
         }
     }
 }
