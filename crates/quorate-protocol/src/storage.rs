@@ -66,9 +66,11 @@ const SEAL: usize = 40;
 /// How many bytes a record with a ciphertext of this length counts for, on every replica.
 ///
 /// It is a multiple of 16 with six significant bits, so that an index can hold it in nine.
+#[inline]
 pub fn size(ciphertext: usize) -> u64 {
     let bytes = ciphertext as u64 + OVERHEAD;
-    bytes.next_multiple_of(1 << (bytes.ilog2() - 5).max(4))
+    let low_bits = (1 << (bytes.ilog2() - 5).max(4)) - 1;
+    (bytes + low_bits) & !low_bits
 }
 
 /// Whether a record of [`size`] `new` counts as larger than one of size `old`.

@@ -1,6 +1,6 @@
 //! A hash table whose entries can be prefetched, which the standard one's can't.
 //!
-//! A write visits the acceptor three times, and its entries have left the processor's cache in between.
+//! A write visits the acceptor twice, and its entries have left the processor's cache in between.
 //! Asking for a whole batch's at once overlaps those trips to memory.
 
 use std::ops::Range;
@@ -138,6 +138,15 @@ impl<V> IdMap<V> {
     pub(super) fn get_mut(&mut self, key: Hashed) -> Option<&mut V> {
         let place = self.place(key)?;
         self.entries[place].value.as_mut()
+    }
+
+    /// The entries whose keys have this hash.
+    pub(super) fn with_hash(&self, hash: u32) -> impl Iterator<Item = (Hashed, &V)> {
+        let buckets = (hash as usize..).map(|at| self.buckets[self.wrap(at)]);
+        let alike =
+            buckets.take_while(|it| it.place != EMPTY.place).filter(move |it| it.hash == hash);
+        let entries = alike.map(|bucket| &self.entries[bucket.place as usize]);
+        entries.filter_map(move |it| Some((Hashed { id: it.id, hash }, it.value.as_ref()?)))
     }
 
     #[inline]

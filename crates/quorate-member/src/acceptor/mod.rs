@@ -9,10 +9,12 @@
 //! | `minimum` | The ceilings that the minimum ballot follows |
 //! | `tops`, `open` | The tops that are open or recent, and which of them have landed |
 //! | `id_map` | The hash table under `tops` and the active keys |
-//! | `queue` | One key's promises and waiting prepares |
+//! | `columns` | The promises that nobody contests, which keys share |
+//! | `queue` | Any other key's promises and waiting prepares |
 //! | `recent`, `headers` | Batches, replaced headers and certificates, for callers that race with writes |
 
 mod api;
+mod columns;
 mod headers;
 mod id_map;
 mod minimum;
@@ -28,10 +30,11 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 pub use api::*;
+use columns::{ColumnId, Columns};
 use id_map::{Hashed, IdMap};
 use minimum::Ceilings;
-use queue::{Deferred, Queue, Said, Scene, Waiter};
-use recent::{Place, Recent, Watcher, Watches};
+use queue::{Deferred, Queue, Said, Scene, Turn, Waiter};
+use recent::{Place, Recent, Run, Watcher, Watches};
 use tops::Tops;
 
 use crate::SessionId;
@@ -58,7 +61,7 @@ pub const PREFETCHED: usize = 64;
 const SHORT_QUEUES: usize = 256;
 const SHORT_QUEUE: usize = 16;
 
-/// A key that has a promise, a waiter or a watch.
+/// A key that has a waiter, a watch, or a promise which is no column's.
 #[derive(Debug, Default)]
 struct Active {
     queue: Queue,
@@ -132,6 +135,8 @@ pub struct Acceptor {
     /// The minimum with which the latest era began. It applies as far as the ceiling allows.
     opening: Ballot,
     tops: Tops,
+    /// No key is in both of these.
+    columns: Columns,
     active: IdMap<Active>,
     load: Load,
     /// When to look whether a key's turn has lapsed.
@@ -171,6 +176,7 @@ impl Acceptor {
             minimum: ceiling,
             opening: Ballot::ZERO,
             tops: Tops::new(seed, ceiling, open),
+            columns: Columns::default(),
             active: IdMap::new(seed),
             load: Load::default(),
             lapses: BTreeSet::new(),
@@ -264,7 +270,7 @@ impl Acceptor {
     ///
     /// So a write that absorbs a put was made after that began, and ends the writes that were signed before.
     pub fn bound_for_queued(&self, id: &Id, top: Rank) -> Rank {
-        let promised = self.active(id).map(|active| active.queue.promised());
+        let promised = self.queue(self.hashed(id), Queue::promised);
         let accepted = self.latest_top(id).map(|latest| latest.rank.ballot);
         let highest = promised.into_iter().chain(accepted).fold(self.minimum, Ballot::max);
         Rank { ballot: top.ballot.max(highest), ..top }
@@ -282,7 +288,7 @@ impl Acceptor {
 
     /// The keys whose tops are open and not yet overdue, about lowest first.
     pub fn open_above_minimum(&self) -> impl Iterator<Item = Id> {
-        self.tops.open_above_minimum()
+        self.tops.open_below(Ballot::MAX).map(|key| key.id)
     }
 
     /// How many tops are open.
@@ -311,7 +317,8 @@ impl Acceptor {
     /// How many entries it holds in memory. They all go once writers are idle and no top is open.
     pub fn backlog(&self) -> usize {
         let Load { prepares, watches, deferred_bytes } = self.load;
-        let tables = self.tops.backlog() + self.active.len() + self.recent.len();
+        let tables =
+            self.tops.backlog() + self.columns.holders() + self.active.len() + self.recent.len();
         tables + self.lapses.len() + prepares + watches + deferred_bytes
     }
 
@@ -370,20 +377,21 @@ impl Acceptor {
         self.tops.raise_minimum(minimum);
         let is_unmoved = |queue: &Queue| queue.holder() >= Some(minimum) && !queue.is_awaited();
         let moved = self.active.iter().filter(|(_, active)| !is_unmoved(&active.queue));
-        for keys in self.hash_all(moved.map(|(id, _)| id)).chunks(PREFETCHED) {
+        let mut moved = self.hash_all(moved.map(|(id, _)| id));
+        let passed = self.columns.iter().filter(|(turn, _)| turn.ballot < minimum);
+        let keys = passed.flat_map(|it| it.1).flat_map(|hash| self.tops.in_columns(*hash));
+        moved.extend(keys.filter(|it| self.columns.turn(it.1).ballot < minimum).map(|it| it.0));
+        for keys in moved.chunks(PREFETCHED) {
             self.tops.prefetch(keys);
             keys.iter().for_each(|key| self.review(*key));
         }
-        // A busy table is nearly empty between two columns, and would only have to grow again.
-        if !self.tops.has_openings() || self.active.places() > self.settings.waiters / 4 {
-            self.active.shrink();
-        }
+        self.active.shrink();
         self.sweep();
     }
 
     fn sweep(&mut self) {
         self.tops.sweep(self.now, self.recent.first_place());
-        self.keep_headers();
+        self.tidy();
     }
 
     /// Answers a prepare at once, with its verdict and the key's tail. If it must wait, notices follow.
@@ -396,41 +404,56 @@ impl Acceptor {
         id: Id,
         prepare: Prepare,
     ) -> (Verdict, Ballot) {
-        let key = self.hashed(&id);
-        self.now = now;
-        (self.promise(session, key, &prepare), self.tail(key))
+        let mut verdict = Verdict::Promised;
+        self.prepare_all(now, (session, &prepare), (&[id], Bitmap::all(1)), |_, answer| {
+            verdict = answer.map_or_else(|it| it.0, |_| Verdict::Promised);
+        });
+        (verdict, self.tail(self.hashed(&id)))
     }
 
-    /// The same for the `wanted` keys of a column. It reports each that gets no promise, by its index.
+    /// The same for the `wanted` keys of a column. It answers each by its index, and a promise with
+    /// the fingerprint that the store shows, if it knows that.
     pub fn prepare_all(
         &mut self,
         now: Micros,
         (session, prepare): (SessionId, &Prepare),
         (ids, wanted): (&[Id], Bitmap),
-        mut unpromised: impl FnMut(usize, (Verdict, Ballot)),
+        mut answer: impl FnMut(usize, Result<Option<Fingerprint>, (Verdict, Ballot)>),
     ) {
         self.now = now;
         let keys = self.hash_all(wanted.iter().map(|at| ids[at]));
         self.active.prefetch_buckets(&keys);
         self.tops.prefetch(&keys);
+        let Settings { shortest_turn, longest_turn, .. } = self.settings;
+        let length = Micros::from(prepare.turn).clamp(shortest_turn, longest_turn);
+        let waiter = Waiter { session, length };
+        let column = self.columns.begin(Turn::new(prepare.ballot, waiter, now), keys.len());
         for (at, key) in wanted.iter().zip(keys) {
-            match self.promise(session, key, prepare) {
-                Verdict::Promised => {}
-                verdict => unpromised(at, (verdict, self.tail(key))),
+            match self.promise(key, (prepare, waiter), column) {
+                Verdict::Promised => answer(at, Ok(self.tops.lasting(key))),
+                verdict => answer(at, Err((verdict, self.tail(key)))),
             }
         }
+        self.columns.release(column);
     }
 
     #[inline]
-    fn promise(&mut self, session: SessionId, key: Hashed, prepare: &Prepare) -> Verdict {
-        let Prepare { ballot, turn, is_urgent } = *prepare;
-        let Settings { shortest_turn, longest_turn, waiters, .. } = self.settings;
+    fn promise(
+        &mut self,
+        key: Hashed,
+        (&Prepare { ballot, is_urgent, .. }, waiter): (&Prepare, Waiter),
+        column: ColumnId,
+    ) -> Verdict {
+        let waiters = self.settings.waiters;
         if ballot >= self.ceilings.staged() {
             return Verdict::Uncovered;
         }
-        let is_crowded = match self.active.get(key) {
-            None => self.active.len() >= waiters,
-            Some(active) if active.queue.len() < SHORT_QUEUE => {
+        let waiting = self.active.get(key).map(|active| active.queue.len());
+        let is_crowded = match waiting {
+            // The column that is being filled counts for one.
+            None if self.active.len() + self.columns.holders() <= waiters => false,
+            None if self.tops.cell(key).column().is_none() => true,
+            None | Some(..SHORT_QUEUE) => {
                 self.load.prepares >= waiters + SHORT_QUEUE * SHORT_QUEUES
             }
             Some(_) => self.load.prepares >= waiters,
@@ -438,8 +461,11 @@ impl Acceptor {
         if is_crowded || !self.has_room(key, is_urgent) {
             return Verdict::Busy;
         }
-        let waiter =
-            Waiter { session, length: Micros::from(turn).clamp(shortest_turn, longest_turn) };
+        let scene = self.scene();
+        if waiting.is_none() && self.tops.join(key, column, |top| scene(top).grants(ballot)) {
+            self.columns.join(column, key.hash);
+            return Verdict::Promised;
+        }
         let verdict = self
             .change(key, |active, scene, said| active.queue.prepare(ballot, waiter, scene, said));
         if verdict == Verdict::Queued && ballot >= self.ceilings.durable() {
@@ -458,10 +484,15 @@ impl Acceptor {
     /// have signed.
     pub fn leave(&mut self, now: Micros, session: SessionId, id: Id, ballot: Ballot) {
         self.now = now;
-        self.change(self.hashed(&id), |active, _, _| {
-            active.queue.leave(session, ballot);
-            active.end_put(session);
-        });
+        let key = self.hashed(&id);
+        if self.shared_turn(key).is_some_and(|turn| turn.is_of(session, ballot)) {
+            self.end_shared_turn(key);
+        } else if self.active.get(key).is_some() {
+            self.change(key, |active, _, _| {
+                active.queue.leave(session, ballot);
+                active.end_put(session);
+            });
+        }
     }
 
     /// Takes in the `wanted` writes of a batch, from its writer's session or from a peer. Returns those
@@ -480,14 +511,19 @@ impl Acceptor {
         let mut accepted = Bitmap::EMPTY;
         self.changes.keys.reserve(take(&mut self.last_size).max(wanted.len()));
         let arrival = Arrival { session, batch, place: self.recent.place(&batch.root()) };
+        let mut run = Run::new(self.tops.next_serial());
         for part in wanted.chunks() {
-            let keys = self.hash_all(part.iter().map(|index| batch.writes()[index].key().id));
-            self.active.prefetch(&keys);
+            let keys = self.hash_all(part.iter().map(|index| batch.names()[index].0));
+            self.active.prefetch_buckets(&keys);
             self.tops.prefetch(&keys);
-            let admitted = part.iter().zip(keys).filter(|&(at, key)| self.admit(arrival, at, key));
-            admitted.for_each(|(index, _)| accepted.insert(index));
+            for (index, key) in part.iter().zip(keys) {
+                if self.admit(arrival, (index, key), &mut run) {
+                    accepted.insert(index);
+                }
+            }
         }
-        self.keep_headers();
+        arrival.place.inspect(|place| self.recent.note_run(*place, run));
+        self.tidy();
         self.vote(session, batch, accepted);
         accepted
     }
@@ -566,7 +602,7 @@ impl Acceptor {
             self.stage_top(key, Top { rank, state }, write, place);
             self.staged.installed.push(id);
             self.review(key);
-            self.keep_headers();
+            self.tidy();
         }
         is_covered
     }
@@ -574,12 +610,27 @@ impl Acceptor {
     /// Notes that a write was chosen. Returns whether it is the key's latest top, and was open.
     pub fn make_final(&mut self, id: Id, fingerprint: Fingerprint) -> bool {
         let was_open = self.set_state(self.hashed(&id), fingerprint, State::Final);
-        self.keep_headers();
+        self.tidy();
         was_open
     }
 
-    /// The same for the `chosen` writes of a batch. Returns the others, which were no open tops.
-    pub fn make_all_final(&mut self, writes: &[(Id, Rank)], chosen: Bitmap) -> Bitmap {
+    /// The same for the `chosen` writes of a batch. Returns those that may be above their keys' tops.
+    pub fn make_all_final(
+        &mut self,
+        (root, writes): (&Digest, &[(Id, Rank)]),
+        mut chosen: Bitmap,
+    ) -> Bitmap {
+        let run = self.recent.run(root).filter(|it| self.tops.knows_run(it.first, it.lowest));
+        if let Some(run) = run.filter(|run| !(run.writes & chosen).is_empty()) {
+            self.changes.keys.reserve(chosen.len());
+            for (index, serial) in run.writes.iter().zip(run.first..) {
+                if chosen.contains(index) && self.tops.make_final(serial) {
+                    let (id, Rank { fingerprint, .. }) = writes[index];
+                    self.changes.keys.push((id, Change::State(fingerprint, State::Final)));
+                }
+            }
+            chosen = chosen - run.writes;
+        }
         let mut others = Bitmap::EMPTY;
         for part in chosen.chunks() {
             let keys = self.hash_all(part.iter().map(|index| writes[index].0));
@@ -590,7 +641,7 @@ impl Acceptor {
                 }
             }
         }
-        self.keep_headers();
+        self.tidy();
         others
     }
 
@@ -655,7 +706,7 @@ impl Acceptor {
         }
         self.tops.landed();
         awaited.iter().for_each(|id| self.review(self.hashed(id)));
-        self.keep_headers();
+        self.tidy();
         acceptances
     }
 
@@ -700,7 +751,9 @@ impl Acceptor {
         let Some(due) = self.ceilings.before(self.now, minimum_lag) else { return };
         let forced = self.ceilings.before(self.now, minimum_lag + longest_turn).unwrap_or_default();
         let held = self.active.iter().filter_map(|(_, it)| it.queue.lowest_held(forced, self.now));
-        self.raise_minimum(held.fold(due, Ballot::min));
+        let shared =
+            self.columns.iter().filter_map(|it| Queue::with(*it.0).lowest_held(forced, self.now));
+        self.raise_minimum(held.chain(shared).fold(due, Ballot::min));
     }
 
     /// Whether a write of the key may become an open one. One that replaces an open top adds none.
@@ -740,23 +793,55 @@ impl Acceptor {
         self.active.get(self.hashed(id))
     }
 
+    #[inline]
+    fn shared_turn(&self, key: Hashed) -> Option<&Turn> {
+        self.tops.cell(key).column().map(|column| self.columns.turn(column))
+    }
+
+    #[inline]
+    fn end_shared_turn(&mut self, key: Hashed) {
+        self.tops.take_column(key).inspect(|column| self.columns.release(*column));
+    }
+
+    /// Looks at the key's queue, or at the one for which its column stands.
+    fn queue<T>(&self, key: Hashed, look: impl Fn(&Queue) -> T) -> Option<T> {
+        let own = self.active.get(key).map(|active| look(&active.queue));
+        own.or_else(|| self.shared_turn(key).map(|turn| look(&Queue::with(*turn))))
+    }
+
+    /// Gives the key a queue of its own, with its column's turn, unless it has one.
+    fn activate(&mut self, key: Hashed) {
+        if self.active.get(key).is_none() {
+            let queue = self.shared_turn(key).map_or_else(Queue::default, |it| Queue::with(*it));
+            self.end_shared_turn(key);
+            self.active.insert(key, Active { queue, watches: None });
+        }
+    }
+
+    /// What a key's queue must know, given its [latest](Tops::latest) top.
+    #[inline]
+    fn scene(&self) -> impl Fn((Ballot, bool)) -> Scene + use<> {
+        let (now, minimum, ceiling) = (self.now, self.minimum, self.ceilings.durable());
+        move |(top, is_durable)| Scene { now, minimum, ceiling, top, is_durable }
+    }
+
     fn tail(&self, key: Hashed) -> Ballot {
-        let asked = self.active.get(key).map(|active| active.queue.tail());
+        let asked = self.queue(key, Queue::tail);
         let top = self.tops.get(key).map(|top| top.rank.ballot);
         asked.into_iter().chain(top).fold(self.minimum.max(self.opening), Ballot::max)
     }
 
     /// Accepts one write if it may. Otherwise it defers the write, or tells the writer why not.
     #[inline]
-    fn admit(&mut self, arrival: Arrival, index: usize, key: Hashed) -> bool {
+    fn admit(&mut self, arrival: Arrival, (index, key): (usize, Hashed), run: &mut Run) -> bool {
         let Arrival { session, batch, place } = arrival;
-        let rank = batch.writes()[index].rank();
-        let top = self.tops.latest(key).map(|(top, _)| top);
-        let queue = self.active.get(key).map(|active| &active.queue);
-        let holder = queue.and_then(Queue::holder);
+        let (rank, cell) = (batch.names()[index].1, self.tops.cell(key));
+        let (top, shared) = (cell.rank(), cell.column().map(|it| self.columns.turn(it).ballot));
+        let queue = if shared.is_none() { self.active.get(key).map(|it| &it.queue) } else { None };
+        let holder = shared.or_else(|| queue.and_then(Queue::holder));
         let is_preempted = rank.ballot < self.minimum
             || queue.is_some_and(|queue| queue.forbids(rank.ballot))
-            || top.is_some_and(|top| rank < top.rank);
+            || top.is_some_and(|top| rank < *top);
         let refusal = if is_preempted {
             Verdict::Preempted
         } else if rank.ballot >= self.ceilings.staged() {
@@ -771,13 +856,20 @@ impl Acceptor {
             }
             Verdict::Preempted
         } else if holder == Some(rank.ballot) || self.has_room(key, false) {
+            let is_held = top == Some(&rank)
+                && self.tops.get(key).is_some_and(|top| top.state >= State::Accepted);
             let (is_active, lowest) = (queue.is_some(), &mut self.staged.lowest);
-            *lowest = Some(lowest.map_or(rank.ballot, |it| it.min(rank.ballot)));
-            if !top.is_some_and(|top| top.rank == rank && top.state >= State::Accepted) {
+            if lowest.is_none_or(|lowest| rank.ballot < lowest) {
+                *lowest = Some(rank.ballot);
+            }
+            if !is_held {
                 let (write, state) = (Held::Batched(batch.clone(), index), State::Accepted);
+                run.extend(index, self.tops.next_serial(), rank.ballot);
                 self.stage_top(key, Top { rank, state }, Some(write), place.map(|it| it.at(index)));
             }
-            if is_active {
+            if shared == Some(rank.ballot) {
+                self.end_shared_turn(key);
+            } else if is_active || shared.is_some() {
                 self.change(key, |active, _, _| {
                     active.queue.accepted(rank.ballot);
                     session.inspect(|it| active.end_put(*it));
@@ -803,7 +895,7 @@ impl Acceptor {
     fn note_rivals(&mut self, acceptance: &mut Acceptance, awaited: &mut Vec<Id>) {
         let Acceptance { batch, accepted, tails, .. } = acceptance;
         for part in accepted.chunks().filter(|_| self.active.len() > 0) {
-            let keys = self.hash_all(part.iter().map(|index| batch.writes()[index].key().id));
+            let keys = self.hash_all(part.iter().map(|index| batch.names()[index].0));
             self.active.prefetch_buckets(&keys);
             for (index, key) in part.iter().zip(keys) {
                 let Some(Active { queue, watches }) = self.active.get(key) else { continue };
@@ -821,10 +913,10 @@ impl Acceptor {
 
     #[inline]
     fn stage_top(&mut self, key: Hashed, top: Top, write: Option<Held>, place: Option<Place>) {
-        let old = self.tops.stage(key, top, place).map(|old| old.rank.ballot);
         // The old top stood in for the promises up to its ballot, and a lower one does not.
-        if let Some(old) = old.filter(|old| *old > top.rank.ballot) {
-            self.active.get_or_insert_with(key, Active::default).queue.bind(old);
+        if let Some(old) = self.tops.stage(key, top, place).filter(|old| *old > top.rank.ballot) {
+            self.activate(key);
+            self.active.get_mut(key).expect("it is active").queue.bind(old);
         }
         self.changes.keys.push((key.id, Change::Top(write, top.state)));
     }
@@ -839,16 +931,17 @@ impl Acceptor {
         was_open
     }
 
-    /// Keeps the headers of the tops that have been replaced. The write that replaces a top can't find its
+    /// Follows any change to tops, and keeps the headers of those that have been replaced. The write that replaces a top can't find its
     /// header once that has left the table, so it is kept then.
-    fn keep_headers(&mut self) {
+    fn tidy(&mut self) {
+        self.tops.tidy();
         if !self.tops.gone.is_empty() {
             self.recent.keep_headers(self.now, &mut self.tops.gone, self.settings.headers);
         }
     }
 
     fn review(&mut self, key: Hashed) {
-        if self.active.get(key).is_some() {
+        if self.active.get(key).is_some() || self.shared_turn(key).is_some() {
             self.change(key, |_, _, _| ());
         }
     }
@@ -863,18 +956,15 @@ impl Acceptor {
         self.change_with_recent(key, |active, scene, said, _| edit(active, scene, said))
     }
 
-    #[inline]
+    #[inline(never)]
     fn change_with_recent<T>(
         &mut self,
         key: Hashed,
         edit: impl FnOnce(&mut Active, &Scene, &mut Said, &Recent) -> T,
     ) -> T {
-        let latest = self.tops.latest(key).map(|(top, is_durable)| (top.rank.ballot, is_durable));
-        let (top, is_durable) = latest.unwrap_or((Ballot::ZERO, true));
-        let (active, mut said) =
-            (self.active.get_or_insert_with(key, Active::default), Said::new());
-        let (now, minimum, ceiling) = (self.now, self.minimum, self.ceilings.durable());
-        let scene = Scene { now, minimum, ceiling, top, is_durable };
+        self.activate(key);
+        let scene @ Scene { top, is_durable, minimum, .. } = self.scene()(self.tops.latest(key));
+        let (active, mut said) = (self.active.get_mut(key).expect("it is active"), Said::new());
         let before = Load::of(active);
         let result = edit(active, &scene, &mut said, &self.recent);
         let freed = active.queue.end_turn(&scene, &mut said);
@@ -905,10 +995,11 @@ impl Acceptor {
     #[cold]
     fn admit_deferred(&mut self, key: Hashed, Deferred { session, batch, index }: Deferred) {
         let (session, place) = (Some(session), self.recent.place(&batch.root()));
-        let accepted = self.admit(Arrival { session, batch: &batch, place }, index, key);
+        let accepted =
+            self.admit(Arrival { session, batch: &batch, place }, (index, key), &mut Run::new(0));
         self.vote(session, &batch, accepted.then_some(index).into_iter().collect());
         self.review(key);
-        self.keep_headers();
+        self.tidy();
     }
 
     #[cold]

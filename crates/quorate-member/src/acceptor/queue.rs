@@ -36,12 +36,23 @@ pub(super) struct Waiter {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Turn {
-    ballot: Ballot,
+pub(super) struct Turn {
+    pub(super) ballot: Ballot,
     waiter: Waiter,
     ends: Micros,
     /// Present once the promise has been asked back.
     recall: Option<Recall>,
+}
+
+impl Turn {
+    pub(super) fn new(ballot: Ballot, waiter: Waiter, now: Micros) -> Self {
+        Self { ballot, waiter, ends: now + waiter.length, recall: None }
+    }
+
+    #[inline]
+    pub(super) fn is_of(&self, session: SessionId, ballot: Ballot) -> bool {
+        (self.waiter.session, self.ballot) == (session, ballot)
+    }
 }
 
 /// A write that waits, since a higher ballot has the turn and may yet hand it back.
@@ -72,6 +83,24 @@ pub(super) struct Scene {
     pub(super) top: Ballot,
     /// Whether the store shows that top. A promise must not hide a write that is about to get a vote.
     pub(super) is_durable: bool,
+}
+
+impl Scene {
+    #[inline]
+    fn has_passed(&self, ballot: Ballot) -> bool {
+        ballot < self.minimum || ballot <= self.top
+    }
+
+    #[inline]
+    fn is_ready_for(&self, ballot: Ballot) -> bool {
+        self.is_durable && ballot < self.ceiling
+    }
+
+    /// Whether an empty queue would promise `ballot` at once.
+    #[inline]
+    pub(super) fn grants(&self, ballot: Ballot) -> bool {
+        !self.has_passed(ballot) && self.is_ready_for(ballot)
+    }
 }
 
 /// Keeps newcomers from overtaking a ballot for ever, as they would one from a fast clock.
@@ -109,6 +138,11 @@ pub(super) struct Queue {
 }
 
 impl Queue {
+    /// What an empty queue becomes by granting this turn.
+    pub(super) fn with(turn: Turn) -> Self {
+        Self { turn: Some(turn), tail: turn.ballot, ..Self::default() }
+    }
+
     /// How many prepares wait.
     pub(super) fn len(&self) -> usize {
         self.waiters.len()
@@ -184,7 +218,7 @@ impl Queue {
 
     #[inline]
     fn is_passed(&self, ballot: Ballot, scene: &Scene) -> bool {
-        ballot < scene.minimum || ballot <= scene.top.max(self.binding)
+        scene.has_passed(ballot) || ballot <= self.binding
     }
 
     /// Takes in a prepare. It gets a verdict now, and [`Queue::serve`] may give it more.
@@ -240,12 +274,12 @@ impl Queue {
     }
 
     fn may_begin(&self, ballot: Ballot, scene: &Scene) -> bool {
-        self.turn.is_none() && scene.is_durable && ballot < scene.ceiling
+        self.turn.is_none() && scene.is_ready_for(ballot)
     }
 
     fn begin(&mut self, ballot: Ballot, waiter: Waiter, scene: &Scene) {
         assert!(!self.is_passed(ballot, scene), "a promise is above the top and earlier promises");
-        self.turn = Some(Turn { ballot, waiter, ends: scene.now + waiter.length, recall: None });
+        self.turn = Some(Turn::new(ballot, waiter, scene.now));
     }
 
     /// The writer has signed nothing, and no longer counts the promise that `recall` asked for. It keeps
@@ -260,7 +294,7 @@ impl Queue {
 
     /// The writer will never sign anything at `ballot`.
     pub(super) fn leave(&mut self, session: SessionId, ballot: Ballot) {
-        self.turn.take_if(|turn| (turn.waiter.session, turn.ballot) == (session, ballot));
+        self.turn.take_if(|turn| turn.is_of(session, ballot));
         if self.waiters.get(&ballot).is_some_and(|waiter| waiter.session == session) {
             self.waiters.remove(&ballot);
         }

@@ -9,12 +9,14 @@ use super::PREFETCHED;
 use super::api::{CheckedBatch, Notice, Settings};
 use super::headers::Headers;
 use super::id_map::prefetch;
+use super::open::Serial;
 use crate::SessionId;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::batch::{Held, MAX_ITEMS};
 use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::Certified;
+use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::table::{Table, table};
 use quorate_protocol::time::Micros;
 
@@ -42,8 +44,35 @@ impl Place {
     }
 }
 
+/// Writes of one batch that became tops one after another.
+#[derive(Clone, Copy)]
+pub(super) struct Run {
+    pub(super) writes: Bitmap,
+    /// The serial of the first, and of the top after the last.
+    pub(super) first: Serial,
+    end: Serial,
+    /// None has a lower ballot.
+    pub(super) lowest: Ballot,
+}
+
+impl Run {
+    pub(super) fn new(first: Serial) -> Self {
+        Self { writes: Bitmap::EMPTY, first, end: first, lowest: Ballot::MAX }
+    }
+
+    /// Takes in a later write of its batch, unless another top has come between.
+    #[inline]
+    pub(super) fn extend(&mut self, index: usize, serial: Serial, ballot: Ballot) {
+        if serial == self.end {
+            self.writes.insert(index);
+            (self.end, self.lowest) = (serial + 1, self.lowest.min(ballot));
+        }
+    }
+}
+
 struct RecentBatch {
     batch: CheckedBatch,
+    run: Option<Run>,
     arrival: Micros,
     /// The writer's session, until it has been asked for its votes.
     unasked: Option<SessionId>,
@@ -95,6 +124,7 @@ impl Recent {
             self.batch_bytes += batch.weight();
             self.batches.push_back(RecentBatch {
                 batch: batch.clone(),
+                run: None,
                 arrival: now,
                 unasked: None,
             });
@@ -114,6 +144,18 @@ impl Recent {
 
     pub(super) fn batch(&self, root: &Digest) -> Option<&CheckedBatch> {
         Some(&self.kept(*self.numbers.get(root)?)?.batch)
+    }
+
+    /// The longest run that the batch with this root has had.
+    pub(super) fn run(&self, root: &Digest) -> Option<Run> {
+        self.kept(*self.numbers.get(root)?)?.run
+    }
+
+    pub(super) fn note_run(&mut self, place: Place, run: Run) {
+        let is_longer = |old: Run| old.writes.len() < run.writes.len();
+        if let Some(kept) = self.kept_mut(place.batch()).filter(|it| it.run.is_none_or(is_longer)) {
+            kept.run = Some(run);
+        }
     }
 
     /// Where the first write of a batch is.

@@ -7,6 +7,8 @@ use super::gathering::Gathering;
 use crate::session::budget::Account;
 use crate::state::{Commits, Identity, Name, State};
 use crate::{Marker, Output, SessionId};
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Namespace;
@@ -72,15 +74,40 @@ impl Stage {
     fn take_in(&mut self, updates: Vec<(Namespace, Update)>) {
         let counted: u64 = std::mem::take(&mut self.sizes).into_values().sum();
         for (namespace, update) in &updates {
-            let sizes = update.keys.iter().map(|(_, change)| match change {
-                Change::Top(Some(write), _) => size(write.ciphertext().len()),
-                Change::Top(None, _) | Change::State(..) => 0,
-            });
-            *self.sizes.entry(*namespace).or_default() += sizes.sum::<u64>();
+            *self.sizes.entry(*namespace).or_default() += size_of_writes(update);
         }
         self.bytes += self.sizes.values().sum::<u64>().saturating_sub(counted) as usize;
         self.commit.updates = updates;
     }
+}
+
+/// The [`size`] of an update's writes. It visits none that comes with the rest of its batch.
+fn size_of_writes(update: &Update) -> u64 {
+    let mut writes = update
+        .keys
+        .iter()
+        .filter_map(|(_, change)| match change {
+            Change::Top(write, _) => write.as_ref(),
+            Change::State(..) => None,
+        })
+        .peekable();
+    let mut sum = 0;
+    while let Some(first) = writes.next() {
+        let Held::Batched(batch, index) = first else {
+            sum += size(first.ciphertext().len());
+            continue;
+        };
+        let mut run = Bitmap::from_iter([*index]);
+        while let Some(Held::Batched(next, index)) = writes.peek()
+            && Arc::ptr_eq(batch, next)
+            && !run.contains(*index)
+        {
+            run.insert(*index);
+            writes.next();
+        }
+        sum += batch.size_of(run);
+    }
+    sum
 }
 
 pub(crate) struct Staging {

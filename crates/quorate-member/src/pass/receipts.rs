@@ -6,16 +6,11 @@ use std::sync::Arc;
 use super::view::View;
 use crate::SessionId;
 use quorate_protocol::crypto::Digest;
-use quorate_protocol::formats::ballot::Rank;
-use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::batch::{HashedBatch, Names};
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::merkle::Tree;
-use quorate_protocol::record::Id;
 use quorate_protocol::table::{Table, table};
 use quorate_protocol::time::Micros;
-
-/// The key and the rank of each write of a batch.
-pub(super) type Names = Arc<[(Id, Rank)]>;
 
 struct Tallied {
     /// Empty once the replica has accepted them all and they are all chosen.
@@ -71,9 +66,8 @@ impl Receipts {
         self.batches.entry(batch.root()).or_insert_with(|| {
             self.order.push_back((now, batch.root()));
             self.weight += batch.writes().len() + 1;
-            let writes = batch.writes().iter().map(|it| (it.key().id, it.rank())).collect();
             Tallied {
-                writes,
+                writes: batch.names().clone(),
                 accepted: vec![Bitmap::EMPTY; view.size()],
                 chosen: Bitmap::EMPTY,
                 stored: Bitmap::EMPTY,

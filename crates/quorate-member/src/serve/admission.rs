@@ -37,7 +37,7 @@ pub(super) struct Admissions {
 }
 
 fn size_of_batch(batch: &HashedBatch) -> u64 {
-    batch.writes().iter().map(|write| size(write.ciphertext().len())).sum()
+    batch.size_of(Bitmap::all(batch.writes().len()))
 }
 
 impl<S: Storage> Replica<S> {

@@ -49,6 +49,9 @@ struct Draft {
     refusals: Vec<(Key, Refusal)>,
     /// The blind puts that are queued.
     watches: Vec<(SetId, Key)>,
+    /// Room for what the store is asked, and for its answers.
+    keys: Vec<Key>,
+    stored: Vec<Fingerprint>,
 }
 
 impl Asked {
@@ -130,30 +133,25 @@ impl<S: Storage> Replica<S> {
 
     fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Result<(), Damaged> {
         let (reads, namespace) = (&asked.lookup.reads, asked.holder.namespace);
-        draft.found.fingerprints.reserve_exact(reads.len());
         draft
             .found
             .cells
             .reserve_exact(reads.len().min(asked.values.1.saturating_sub(asked.values.0).into()));
-        let mut keys = Vec::with_capacity(PREFETCHED.min(reads.len()));
+        draft.found.fingerprints.resize(reads.len(), Fingerprint::NO_ANSWER);
         let voters = self.sets.voters(&namespace, reads.iter().copied());
-        for (ids, voters) in reads.chunks(PREFETCHED).zip(voters.chunks(PREFETCHED)) {
-            let first = draft.found.fingerprints.len();
-            keys.clear();
-            keys.extend(ids.iter().map(|&id| Key { namespace, id }));
-            self.store.fingerprints(&keys, &mut draft.found.fingerprints);
-            let mut answered = Bitmap::EMPTY;
+        let chunks = reads.chunks(PREFETCHED).zip(voters.chunks(PREFETCHED));
+        for (first, (ids, voters)) in (0..).step_by(PREFETCHED).zip(chunks) {
             for set in self.sets.ids() {
                 let own = Bitmap::from_fn(ids.len(), |at| voters[at] == Ok(set));
                 if !own.is_empty() {
                     let own = self.promise_in_column(asked, (set, first), (ids, own), draft);
                     self.fill_column(asked, (set, first), (ids, own), draft)?;
-                    answered = answered | own;
                 }
             }
-            for at in (Bitmap::all(ids.len()) - answered).iter() {
-                draft.found.fingerprints[first + at] = Fingerprint::NO_ANSWER;
-                draft.refusals.extend(voters[at].err().map(|why| (keys[at], why)));
+            for (&id, voter) in ids.iter().zip(voters) {
+                if let Err(why) = *voter {
+                    draft.refusals.push((Key { namespace, id }, why));
+                }
             }
         }
         // Each set has added its own keys.
@@ -175,7 +173,14 @@ impl<S: Storage> Replica<S> {
         let Some(prepare) = &asked.lookup.prepare else { return own };
         let (now, mut unpromised) = (self.now.steady, Bitmap::EMPTY);
         let acceptor = self.acceptor_mut(set, &asked.key(first as u16));
-        acceptor.prepare_all(now, (asked.session, prepare), (ids, own), |at, said| {
+        acceptor.prepare_all(now, (asked.session, prepare), (ids, own), |at, answer| {
+            let said = match answer {
+                Ok(top) => {
+                    return draft.found.fingerprints[first + at] =
+                        top.unwrap_or(Fingerprint::NO_ANSWER);
+                }
+                Err(said) => said,
+            };
             let key = asked.key((first + at) as u16);
             if said.0 == Verdict::Queued && asked.is_blind(first + at) {
                 draft.watches.push((set, key));
@@ -186,7 +191,7 @@ impl<S: Storage> Replica<S> {
         own - unpromised
     }
 
-    /// Adds what the store's fingerprints do not say of a set's `own` keys, which for most is nothing.
+    /// Adds the fingerprints of a set's `own` keys, and what those do not say, which for most is nothing.
     fn fill_column(
         &mut self,
         asked: &Asked,
@@ -194,9 +199,21 @@ impl<S: Storage> Replica<S> {
         (ids, own): (&[Id], Bitmap),
         draft: &mut Draft,
     ) -> Result<(), Damaged> {
-        let stored = &draft.found.fingerprints[first..];
         let before = |number: u16| Bitmap::all(usize::from(number).saturating_sub(first));
         let valued = (before(asked.values.1) - before(asked.values.0)) & own;
+        let Draft { found, keys, stored, .. } = draft;
+        let column = &mut found.fingerprints[first..];
+        // Looking up a key whose value is wanted also brings its place in the index into the cache.
+        let unknown =
+            Bitmap::from_fn(ids.len(), |at| column[at] == Fingerprint::NO_ANSWER) & own | valued;
+        keys.clear();
+        keys.reserve(ids.len());
+        keys.extend(
+            unknown.iter().map(|at| Key { namespace: asked.holder.namespace, id: ids[at] }),
+        );
+        self.store.fingerprints(keys, stored);
+        unknown.iter().zip(stored.drain(..)).for_each(|(at, it)| column[at] = it);
+        let stored = &*column;
         let restless = self.sets[set].restless(&asked.holder.namespace, ids);
         let unreadable = Bitmap::from_fn(ids.len(), |at| stored[at] == Fingerprint::NO_ANSWER);
         let visited = (restless | valued | unreadable) & own;

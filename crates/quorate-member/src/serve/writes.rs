@@ -14,7 +14,7 @@ use quorate_protocol::formats::batch::{Batch, HashedBatch};
 use quorate_protocol::formats::votes::{AcceptedTree, BatchVotes, Bitmap};
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::record::Namespace;
-use quorate_protocol::storage::{Storage, size};
+use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, RequestId, Voted};
 
@@ -163,16 +163,19 @@ impl<S: Storage> Replica<S> {
     /// The map and the era may have changed since the batch arrived, so it is judged only here.
     fn stage_batch(&mut self, charge: Charge, batch: CheckedBatch, essential: Bitmap) -> Outcome {
         let (Account { session, namespace }, writes) = (charge.account, batch.writes());
-        for same in writes.chunk_by(|a, b| a.header().ballot.era == b.header().ballot.era) {
-            self.check_signer(&batch.writer(), same[0].header().ballot)?;
+        let ballots =
+            batch.names().chunk_by(|a, b| a.1.ballot == b.1.ballot).map(|it| it[0].1.ballot);
+        let mut era = None;
+        for ballot in ballots.clone().filter(|it| era.replace(it.era) != Some(it.era)) {
+            self.check_signer(&batch.writer(), ballot)?;
         }
-        if writes.iter().any(|write| self.is_erased(&namespace, write.header().ballot)) {
+        if ballots.clone().any(|ballot| self.is_erased(&namespace, ballot)) {
             return Err(Refusal::Inapplicable.into());
         }
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());
         }
-        let mut voters = self.sets.voters(&namespace, writes.iter().map(|write| write.key().id));
+        let mut voters = self.sets.voters(&namespace, batch.names().iter().map(|it| it.0));
         self.admit_batch(&batch, essential, &mut voters);
         // The writer's next prepare may have its quorum before this member answers.
         if voters.iter().any(|it| it.is_err_and(Refusal::is_for_lack_of_room)) {
@@ -189,8 +192,7 @@ impl<S: Storage> Replica<S> {
                 && let Some(acceptor) = self.sets[set].acceptor_mut(&namespace)
             {
                 let accepted = acceptor.accept(now, Some(session), &batch, wanted);
-                stored +=
-                    accepted.iter().map(|at| size(writes[at].ciphertext().len())).sum::<u64>();
+                stored += batch.size_of(accepted);
                 if !wanted.is_empty() {
                     self.sets[set].note_clients(now, wanted.len() as u64);
                 }

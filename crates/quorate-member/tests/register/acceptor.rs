@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
+
 use quorate_member::acceptor::{Acceptor, Change, Changes, Notice, Settings, Top};
-use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::Verdict::*;
@@ -400,4 +403,99 @@ fn a_writer_is_asked_for_its_votes_only_if_they_would_serve_a_watch() {
     rig.acceptor.watch(0, 9, ID, ballot(9));
     rig.acceptor.watch_for_put(0, 9, ID, ballot(9));
     assert!(!asks(&mut rig, 8) && asks(&mut rig, 9));
+}
+
+/// A repeated prepare gives its key a queue. So the second rig has no columns, and it hears of finality key by key.
+#[test]
+fn columns_and_runs_act_as_single_keys_do() {
+    for seed in 0..300 {
+        let (mut rng, mut rigs) = (ChaCha12Rng::seed_from_u64(seed), [Rig::new(), Rig::new()]);
+        let (ids, mut batches) = (Vec::from_iter((0..6).map(|it| key(it).id)), Vec::new());
+        for step in 0..150 {
+            let (counter, now) = (step / 6 + rng.random_range(1..5), rigs[0].now);
+            let keys = Bitmap::from_iter(
+                (0..6).filter(|_| rng.random_bool(0.5)).chain([step as usize % 6]),
+            );
+            let write = |at: usize| write(key(at as u8), counter, &[], b"");
+            let [one, other] = &mut rigs;
+            match rng.random_range(0..20) {
+                0..5 => {
+                    let prepare = Prepare { ballot: ballot(counter), turn: 0, is_urgent: false };
+                    let mut verdicts = Vec::new();
+                    one.acceptor.prepare_all(now, (counter, &prepare), (&ids, keys), |at, it| {
+                        verdicts.push((at, it))
+                    });
+                    for (at, verdict) in verdicts {
+                        let (id, free) = (ids[at], other.acceptor.backlog());
+                        let said = other.acceptor.prepare(now, counter, id, prepare);
+                        let stored = one.disk.tops.get(&id).map(|it| it.0.rank().fingerprint);
+                        match verdict {
+                            Ok(top) => {
+                                assert!(said.0 == Promised && (top.is_none() || top == stored))
+                            }
+                            Err(refusal) => assert_eq!(refusal, said),
+                        }
+                        if said.0 == Promised && other.acceptor.backlog() > free {
+                            other.acceptor.prepare(now, counter, id, prepare);
+                        }
+                        let bound = |it: &Rig| it.acceptor.bound_for_queued(&id, Rank::ABSENT);
+                        assert_eq!(bound(one), bound(other));
+                    }
+                }
+                5..9 => {
+                    let sent = batch(keys.iter().map(write));
+                    let accept = |it: &mut Rig| {
+                        it.acceptor.accept(now, Some(counter), &sent, Bitmap::all(6))
+                    };
+                    assert_eq!(accept(one), accept(other));
+                    batches.push(sent);
+                }
+                9..12 if let Some(sent) = batches.iter().rev().nth(rng.random_range(0..4)) => {
+                    let (names, chosen) = (sent.names(), keys & Bitmap::all(sent.names().len()));
+                    let others = one.acceptor.make_all_final((&sent.root(), names), chosen);
+                    for (at, (id, rank)) in chosen.iter().map(|at| (at, names[at])) {
+                        let was_open = other.acceptor.make_final(id, rank.fingerprint);
+                        let is_held =
+                            one.acceptor.latest_top(&id).is_some_and(|it| it.rank >= rank);
+                        assert!(if others.contains(at) { !was_open } else { was_open || is_held });
+                    }
+                }
+                12 => rigs.iter_mut().for_each(|rig| {
+                    keys.iter()
+                        .for_each(|at| rig.acceptor.leave(now, counter, ids[at], ballot(counter)));
+                }),
+                13 => rigs.iter_mut().for_each(|rig| {
+                    let (at, state) =
+                        (step as usize % 6, [State::Copied, State::Final][step as usize / 6 % 2]);
+                    assert!(rig.acceptor.install(ids[at], held(write(at)), state));
+                }),
+                14 => rigs
+                    .iter_mut()
+                    .for_each(|rig| rig.acceptor.raise_minimum(ballot(counter.saturating_sub(3)))),
+                15 => rigs.iter_mut().for_each(|rig| rig.now += 200 * MILLISECOND),
+                _ => {
+                    assert_eq!(one.commit(), other.commit());
+                    let stored = |it: &Rig| {
+                        Vec::from_iter(it.disk.tops.values().map(|it| (it.0.rank(), it.1)))
+                    };
+                    assert_eq!(stored(one), stored(other));
+                }
+            }
+            let [one, other] = rigs.each_mut().map(|rig| {
+                // Keys are reviewed in another order, so recalls get other numbers.
+                let unnumbered =
+                    |it| if matches!(it, Recalled(_)) { Recalled(Recall(0)) } else { it };
+                let mut told = Vec::from_iter(
+                    rig.verdicts().into_iter().map(|it| format!("{} {:?}", it.0, unnumbered(it.1))),
+                );
+                told.sort();
+                let tops = Vec::from_iter(
+                    ids.iter()
+                        .map(|id| (rig.acceptor.durable_top(id), rig.acceptor.latest_top(id))),
+                );
+                (told, tops, Vec::from_iter(rig.acceptor.overdue()), rig.acceptor.minimum())
+            });
+            assert_eq!(one, other, "seed {seed}, step {step}");
+        }
+    }
 }

@@ -52,7 +52,7 @@ pub enum Form {
 }
 
 /// A write's place in its key's history. Fields compare in order.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshDeserialize)]
 pub struct Ballot {
     /// The era in which it was signed.
     pub era: Era,
@@ -65,6 +65,18 @@ pub struct Ballot {
     /// How many writes have followed the prepared one, each under a kept promise. Stored ballots have no other
     /// room, so the high bits name a [recovery](Ballot::recovery).
     pub step: u64,
+}
+
+/// Its fields in order, in one piece.
+impl BorshSerialize for Ballot {
+    #[inline(always)]
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let mut bytes = [self.form as u8; 29];
+        bytes[..4].copy_from_slice(&self.era.0.to_le_bytes());
+        let numbers = [self.counter, self.writer, self.step].map(u64::to_le_bytes);
+        bytes[5..].copy_from_slice(numbers.as_flattened());
+        writer.write_all(&bytes)
+    }
 }
 
 /// Each write takes dozens of comparisons, and two of wide numbers cost less than five of fields.

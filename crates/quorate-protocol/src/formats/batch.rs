@@ -8,14 +8,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-use super::ballot::Form;
+use super::ballot::{Form, Rank};
 use super::votes::Bitmap;
 use super::write::{HashedWrite, Header, Write, column};
 use crate::credential::Holder;
 use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Statement, Verified};
 use crate::merkle::Tree;
 use crate::record::{Id, Key, Proof, Record};
-use crate::storage::RecordRef;
+use crate::storage::{RecordRef, size};
 
 /// The most writes in a batch.
 pub const MAX_ITEMS: usize = 256;
@@ -84,23 +84,40 @@ impl Batch {
     }
 }
 
+/// The key and the rank of each write of a batch. Most of what a replica does needs no more.
+pub type Names = Arc<[(Id, Rank)]>;
+
 /// A well-formed batch with its hashes worked out.
 #[derive(Debug)]
 pub struct HashedBatch {
     writer: Holder,
     writes: Vec<HashedWrite>,
+    names: Names,
     tree: Tree,
     signature: Signature,
     weight: usize,
+    size: u64,
 }
 
-fn tree_of(writes: &[HashedWrite]) -> Tree {
-    Tree::over(writes.iter().map(HashedWrite::leaf))
-}
-
-fn weight_of(writes: &[HashedWrite]) -> usize {
-    let each = size_of::<(HashedWrite, [Digest; 2])>();
-    writes.iter().map(|write| write.ciphertext().len() + each).sum()
+/// Whether there are from 1 to [`MAX_ITEMS`] writes, each of a different key. Ids that are chosen to collide take about
+/// as long as the batch's signature.
+fn are_distinct(writes: &[(Id, Write)]) -> bool {
+    const SLOTS: usize = 4 * MAX_ITEMS;
+    let mut slots = [u16::MAX; SLOTS];
+    let is_new = |(index, (id, _)): (usize, &(Id, Write))| {
+        let bits = u128::from_le_bytes(id.0);
+        let mixed = (bits as u64 ^ (bits >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut at = (mixed >> (64 - SLOTS.ilog2())) as usize;
+        while let Some((other, _)) = writes.get(usize::from(slots[at])) {
+            if other == id {
+                return false;
+            }
+            at = (at + 1) % SLOTS;
+        }
+        slots[at] = index as u16;
+        true
+    };
+    (1..=MAX_ITEMS).contains(&writes.len()) && writes.iter().enumerate().all(is_new)
 }
 
 impl HashedBatch {
@@ -108,25 +125,29 @@ impl HashedBatch {
     pub fn sign(cluster: &Cluster, key: &SecretKey, writes: Vec<HashedWrite>) -> Verified<Self> {
         assert!((1..=MAX_ITEMS).contains(&writes.len()));
         let writer = Holder { namespace: writes[0].key().namespace, key: key.public() };
-        let tree = tree_of(&writes);
-        let signature = key.sign(cluster, &BatchRoot(tree.root()));
-        Verified(Self { writer, weight: weight_of(&writes), writes, tree, signature })
+        let sign = |root| key.sign(cluster, &BatchRoot(root));
+        Verified(Self::over(writer, writes, sign))
     }
 
     /// Hashes a batch that `writer` sent, unless it is malformed.
     pub fn new(writer: Holder, Batch { writes, signature, .. }: Batch) -> Option<Self> {
-        let ids = writes.iter().map(|(id, _)| u128::from_le_bytes(id.0));
-        let mut ids = SmallVec::<[_; MAX_ITEMS]>::from_iter(ids);
-        ids.sort_unstable();
         let is_new = |write: &Write| write.header.ballot.form == Form::Write;
-        let is_well_formed = (1..=MAX_ITEMS).contains(&ids.len())
-            && ids.is_sorted_by(|a, b| a < b)
+        let is_well_formed = are_distinct(&writes)
             && writes.iter().all(|(_, write)| is_new(write) && write.is_well_formed());
         is_well_formed.then(|| {
             let keyed = |(id, write)| (Key { namespace: writer.namespace, id }, write);
-            let writes = HashedWrite::all(writes.into_iter().map(keyed));
-            Self { writer, tree: tree_of(&writes), weight: weight_of(&writes), writes, signature }
+            Self::over(writer, HashedWrite::all(writes.into_iter().map(keyed)), |_| signature)
         })
+    }
+
+    fn over(writer: Holder, writes: Vec<HashedWrite>, sign: impl Fn(Digest) -> Signature) -> Self {
+        let tree = Tree::over(writes.iter().map(HashedWrite::leaf));
+        let names = writes.iter().map(|write| (write.key().id, write.rank())).collect();
+        let lengths = writes.iter().map(|write| write.ciphertext().len());
+        let each = size_of::<(HashedWrite, (Id, Rank), [Digest; 2])>();
+        let (weight, size) =
+            lengths.fold((0, 0), |sums, it| (sums.0 + it + each, sums.1 + size(it)));
+        Self { writer, signature: sign(tree.root()), writes, names, tree, weight, size }
     }
 
     /// Checks its signature. The caller must still ask whether that signer may write.
@@ -145,8 +166,22 @@ impl HashedBatch {
     }
 
     /// Its writes.
+    #[inline]
     pub fn writes(&self) -> &[HashedWrite] {
         &self.writes
+    }
+
+    /// Their keys and ranks.
+    #[inline]
+    pub fn names(&self) -> &Names {
+        &self.names
+    }
+
+    /// The sum of the [`size`]s of these of its writes.
+    pub fn size_of(&self, wanted: Bitmap) -> u64 {
+        let sum = |it: Bitmap| it.iter().map(|at| size(self.writes[at].ciphertext().len())).sum();
+        let others = Bitmap::all(self.writes.len()) - wanted;
+        if wanted.len() < others.len() { sum(wanted) } else { self.size - sum(others) }
     }
 
     /// The tree of its writes' fingerprints.

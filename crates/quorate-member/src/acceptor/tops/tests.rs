@@ -4,7 +4,7 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use quorate_protocol::formats::ballot::{Era, Rank};
+use quorate_protocol::formats::ballot::Era;
 
 fn ballot(counter: u64) -> Ballot {
     Ballot::at(Era::FIRST, counter)
@@ -89,6 +89,7 @@ fn it_shows_what_a_table_that_forgets_nothing_would() {
                 _ => {}
             }
             tops.sweep(step * 1000, Place::first_of(0));
+            tops.tidy();
             model.check(&tops, key.id);
             model.check(&tops, id(rng.random_range(0..keys)));
         }
@@ -116,7 +117,9 @@ fn a_large_table_empties_in_slices_and_gives_its_memory_back() {
         tops.sweep(now, Place::first_of(0));
     }
     assert!(now <= 2 * SWEEP, "{now}");
-    assert_eq!((tops.backlog(), tops.cells.places(), tops.restless.room()), (0, 0, 1));
+    tops.tidy();
+    assert_eq!((tops.backlog(), tops.cells.places()), (0, 0));
+    assert!(tops.restless.room() <= 4 * STALE);
 }
 
 #[test]
@@ -128,6 +131,7 @@ fn a_large_table_keeps_a_top_until_its_batch_is_forgotten() {
     }
     tops.begin_commit();
     tops.landed();
+    tops.tidy();
     tops.raise_minimum(ballot(2));
     for (forgotten, left) in [(0, keys), (1, keys / 2), (2, 0)] {
         (0..2).for_each(|_| tops.sweep(tops.sweep_due().unwrap(), Place::first_of(forgotten)));

@@ -177,7 +177,7 @@ impl Pass {
         // A restore may have erased the accepts that stand behind a receipt.
         let restored = self.books.latest().restored;
         let chosen = chosen.iter().filter(|index| writes[*index].1.ballot >= restored).collect();
-        let unheld = self.books.acceptor.make_all_final(writes, chosen);
+        let unheld = self.books.acceptor.make_all_final((&root, writes), chosen);
         if unheld.is_empty() {
             return unheld;
         }
@@ -323,9 +323,7 @@ impl Pass {
                 .for_each(|writer| self.receipts.note_vote(cx.now, batch.root(), *writer));
             self.count(cx, me, batch.root(), *accepted);
             if self.agenda.len() > 0 {
-                accepted
-                    .iter()
-                    .for_each(|at| _ = self.dismiss_held(cx, batch.writes()[at].key().id));
+                accepted.iter().for_each(|at| _ = self.dismiss_held(cx, batch.names()[at].0));
             }
         }
         acceptances
