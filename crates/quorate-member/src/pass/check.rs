@@ -181,18 +181,21 @@ impl Unchecked {
         claims: &mut Vec<Claim>,
     ) -> Option<Vec<Option<Held>>> {
         let (mut last, mut roots) = (None, RootFinder::default());
-        let mut open = |key: Key, SignedWrite { write, proof }| {
-            let write = write.is_well_formed().then(|| HashedWrite::new(key, write))?;
+        let given =
+            writes.iter().zip(&self.keys).filter_map(|(it, key)| Some((*key, &it.as_ref()?.write)));
+        given.clone().all(|(_, write)| write.is_well_formed()).then_some(())?;
+        let mut hashed =
+            HashedWrite::all(given.map(|(key, write)| (key, write.clone()))).into_iter();
+        let mut open = |SignedWrite { proof, .. }| {
+            let write = hashed.next()?;
             let signed = (proof.signer, proof.signature, roots.root(&proof.path, write.leaf())?);
             if last.replace(signed) != Some(signed) {
                 claims.push(Claim::new(cluster, &signed.0, &BatchRoot(signed.2), &signed.1));
             }
             Some(Held::Loose(Arc::new(Verified::assume((write, proof)))))
         };
-        let each = |(write, key): (Option<_>, &Key)| {
-            write.map_or(Some(None), |it| open(*key, it).map(Some))
-        };
-        writes.into_iter().zip(&self.keys).map(each).collect()
+        let each = |write: Option<_>| write.map_or(Some(None), |it| open(it).map(Some));
+        writes.into_iter().take(self.keys.len()).map(each).collect()
     }
 
     fn open_batches(

@@ -3,15 +3,26 @@
 //! The rounds of one message wait for each other. With AVX-512, sixteen messages of one length take as long as six
 //! do in turn. See journal/hashing-in-lanes.md.
 
+use std::cell::Cell;
+
 use borsh::BorshSerialize;
 use commonware_cryptography::{Hasher as _, Sha256, sha256};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::{Digest, HashDomain};
+use crate::prefetch::prefetch;
 
 /// How many messages the library is given at once, and the longest that are worth copying for that.
 const LANES: usize = 16;
 const LONGEST_IN_LANES: usize = 64 << 10;
+
+/// The processor prefetches the rest of a longer message by itself.
+const PREFETCHED: usize = 512;
+
+thread_local! {
+    /// Where the messages of one set of lanes lie side by side. It is kept, since new room would have to be cleared.
+    static SLOTS: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Gathers a value's fields, since the library takes one long piece much faster than many short ones.
 struct Gatherer {
@@ -22,6 +33,17 @@ struct Gatherer {
 }
 
 impl Gatherer {
+    #[inline(always)]
+    fn take(&mut self, bytes: &[u8]) {
+        match self.pending.get_mut(self.length..self.length + bytes.len()) {
+            Some(room) => {
+                room.copy_from_slice(bytes);
+                self.length += bytes.len();
+            }
+            None => self.take_long(bytes),
+        }
+    }
+
     #[inline(never)]
     fn take_long(&mut self, bytes: &[u8]) {
         let pending = &self.pending[..std::mem::take(&mut self.length)];
@@ -41,22 +63,19 @@ impl Gatherer {
     }
 }
 
-impl std::io::Write for Gatherer {
+/// Hands each piece of an encoding to a function. The standard writers are not inlined.
+struct Pieces<F>(F);
+
+impl<F: FnMut(&[u8])> std::io::Write for Pieces<F> {
     #[inline(always)]
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        match self.pending.get_mut(self.length..self.length + bytes.len()) {
-            Some(room) => {
-                room.copy_from_slice(bytes);
-                self.length += bytes.len();
-            }
-            None => self.take_long(bytes),
-        }
-        Ok(bytes.len())
+        self.write_all(bytes).map(|()| bytes.len())
     }
 
     #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
-        self.write(bytes).map(drop)
+        self.0(bytes);
+        Ok(())
     }
 
     fn flush(&mut self) -> std::io::Result<()> {
@@ -64,36 +83,34 @@ impl std::io::Write for Gatherer {
     }
 }
 
-/// The room for one message of a known length. The standard writers are not inlined.
-struct Slot<'a>(&'a mut [u8], usize);
-
-impl std::io::Write for Slot<'_> {
-    #[inline(always)]
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        let Self(room, length) = self;
-        if let Some(room) = room.get_mut(*length..*length + bytes.len()) {
-            room.copy_from_slice(bytes);
-        }
-        *length += bytes.len();
-        Ok(bytes.len())
-    }
-
-    #[inline(always)]
-    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
-        self.write(bytes).map(drop)
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
+#[inline(always)]
+fn visit(domain: HashDomain, value: impl BorshSerialize, piece: impl FnMut(&[u8])) {
+    (domain as u8, value).serialize(&mut Pieces(piece)).expect("visiting can't fail");
 }
 
-/// Writes what fits of the message into `room`, and returns its whole length.
+/// Writes what fits of a message into `room`, and returns its whole length.
 #[inline(always)]
 fn fill(room: &mut [u8], domain: HashDomain, value: impl BorshSerialize) -> usize {
-    let mut slot = Slot(room, 0);
-    (domain as u8, value).serialize(&mut slot).expect("a slot takes anything");
-    slot.1
+    let mut length = 0;
+    visit(
+        domain,
+        value,
+        #[inline(always)]
+        |piece| {
+            if let Some(room) = room.get_mut(length..length + piece.len()) {
+                room.copy_from_slice(piece);
+            }
+            length += piece.len();
+        },
+    );
+    length
+}
+
+#[inline(always)]
+fn prefetch_long(piece: &[u8]) {
+    if piece.len() > 64 {
+        prefetch(&piece[..piece.len().min(PREFETCHED)]);
+    }
 }
 
 #[inline]
@@ -106,7 +123,12 @@ impl Digest {
     #[inline]
     pub fn of(domain: HashDomain, value: &(impl BorshSerialize + ?Sized)) -> Self {
         let mut gatherer = Gatherer { state: None, pending: [0; _], length: 0 };
-        (domain as u8, value).serialize(&mut gatherer).expect("hashing can't fail");
+        visit(
+            domain,
+            value,
+            #[inline(always)]
+            |piece| gatherer.take(piece),
+        );
         gatherer.finish()
     }
 
@@ -126,7 +148,8 @@ impl Digest {
                 && alike.len() >= least
                 && length <= LONGEST_IN_LANES
             {
-                let mut slots: SmallVec<[u8; 8192]> = smallvec![0; LANES * stride];
+                let mut slots = SLOTS.take();
+                slots.resize(slots.len().max(LANES * stride), 0);
                 let mut whole = [sha256::Digest([0; _]); LANES];
                 while rest.len() >= least {
                     let group;
@@ -135,9 +158,13 @@ impl Digest {
                     for ((_, at), slot) in group.iter().zip(slots.chunks_exact_mut(stride)) {
                         assert_eq!(fill(slot, domain, value(*at)), length);
                     }
+                    rest.iter()
+                        .take(LANES)
+                        .for_each(|(_, at)| visit(domain, value(*at), prefetch_long));
                     Sha256::hash_strided(slots, stride, length, &mut whole[..group.len()]);
                     group.iter().zip(&whole).for_each(|((_, at), it)| digests[*at] = cut(it));
                 }
+                SLOTS.set(slots);
             }
             rest.iter().for_each(|(_, at)| digests[*at] = Self::of(domain, &value(*at)));
         }

@@ -53,10 +53,13 @@ impl Deref for Trail {
 }
 
 impl BorshSerialize for Trail {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        (self.len() as u8).serialize(writer)?;
-        self.iter().try_for_each(|ancestor| ancestor.serialize(writer))
+        writer.write_all(&[self.len() as u8])?;
+        for ancestor in self.iter() {
+            ancestor.serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -208,7 +211,7 @@ impl Header {
     #[inline(always)]
     fn covered(&self, key: &Key, digest: &Digest) -> impl BorshSerialize {
         let Self { ballot, inherited_origin, discard, trail, flags: _ } = self;
-        (key, ballot, inherited_origin, discard, trail, digest)
+        (&key.namespace, &key.id, ballot, inherited_origin, discard, trail, digest)
     }
 
     /// The same, given the hash of what a write's fingerprint [covers](Header::covered).

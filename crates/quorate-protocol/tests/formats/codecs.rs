@@ -9,9 +9,9 @@ use proptest::sample::Index;
 use quorate_protocol::crypto::{Digest, HashDomain, Signature};
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::Batch;
-use quorate_protocol::formats::write::{DiscardTime, Header, LONGEST_TRAIL, Write};
+use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, LONGEST_TRAIL, Write};
 use quorate_protocol::map::MapBody;
-use quorate_protocol::record::{Fingerprint, Id};
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::wire::{
     Cell, Found, FrameError, MAX_FRAME, Reply, Request, read_frame, write_frame,
 };
@@ -112,6 +112,16 @@ proptest! {
         survives_any_chunking(vec![&request], 100);
         prop_assert!(is_refused_or_canonical::<Reply>(&edited(frame(&reply), &edits)));
         prop_assert!(is_refused_or_canonical::<Request>(&edited(frame(&request), &edits)));
+    }
+
+    #[test]
+    fn writes_hash_together_as_they_do_alone(kinds in vec(any_write(), 1..4), picks in vec(any::<Index>(), 0..60)) {
+        let record = Write { header: Header::default(), ciphertext: vec![1; 20].into() };
+        let kinds = [kinds, vec![record]].concat();
+        let key = |at: u8| Key { namespace: Namespace([1; 8]), id: Id([at; 16]) };
+        let writes = (0..).map(key).zip(picks.iter().map(|it| it.get(&kinds).clone()));
+        let alone = Vec::from_iter(writes.clone().map(|(key, write)| HashedWrite::new(key, write)));
+        prop_assert_eq!(HashedWrite::all(writes), alone);
     }
 
     #[test]
