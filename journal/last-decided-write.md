@@ -27,3 +27,15 @@ The store is a log, so the replaced record is still on the disk, and keeping it 
 - **A new way to agree.** A member would agree with a candidate below its top, if the client has found that top's signer ended. That changes the test on which every get, write and merge rests.
 
 It was not built or modelled, and these costs were not measured. The table decided it.
+
+## Other known issues that were read for a fix
+
+Two more were fixed: [a put behind a faster clock](bugs/put-waits-for-a-faster-clock.md), and [a clock behind a restored copy](bugs/one-copys-horizon-hides-absent-keys.md). With all of these, 3,000 seeds from 83000000 passed, and 1,000 from 83100000 with `--eras`. The ideas below stayed on paper.
+
+| Issue | Idea | Why it was left |
+|---|---|---|
+| Lost before a move | The client asks the old owners for headers too. Headers prove themselves, so anyone may give them | It is the most promising, but needs requests to a group that no longer votes. Sending headers with each fetched write would search an unindexed queue for every copied key |
+| A made-up ceiling, or a dead write, stalls a merge from everyone | Take an unproven ceiling that is near the clock | The liar picks a higher one, or falls silent, which stalls that merge just as well |
+| Full queues | Room beyond the limit for a prepare that is older than one inside | It makes the wait rarer, and does not end it. That takes recalling the youngest turn, and so an index of turns by ballot |
+| Endless scripts | Ever longer trials, each length on its own thread | A crowd of honest slow scripts would run much of its work twice, on heaps outside the budget |
+| A flipped bit in a note | Correct one bit by the checksum | Both checksums derive from one CRC of the notes, so other damage would pass for one bit about twice in a million times, for notes of 1 kB |
