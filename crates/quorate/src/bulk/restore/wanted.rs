@@ -78,16 +78,17 @@ impl<'a> Wanted<'a> {
         let mut wanted = Self { backup, client, selection, table: OnceCell::new(), keys: 0 };
         let mut keys = 0;
         let skipped = if will_compare {
-            let (table, skipped) = wanted.tabulate(&mut keys)?;
-            wanted.table = table.into();
-            skipped
+            wanted.tabulate(&mut keys).map(|(table, skipped)| {
+                wanted.table = table.into();
+                skipped
+            })
         } else {
             backup.read((&|name| selection.has(client, name), |_| Ok(())), |()| {
                 keys += 1;
                 Ok(())
-            })?
+            })
         };
-        Skipped::default().add(skipped);
+        Skipped::default().add(skipped?);
         Ok(Self { keys, ..wanted })
     }
 
