@@ -3,7 +3,7 @@
 ## The question
 
 The largest run had 100 million keys. Does a cluster that holds two billion, with 300 B values and three liars in each group, serve 200,000 reads and 40,000 writes a second, and with what p99?
-How long does a provider's return take, and a sharded backup with its first restore points, and the restore of a part? No one machine can say, since ten copies take 12 TB.
+How long does a provider's return take, and a sharded backup with its first restore points, and the restore of a part? No one machine can say, since ten copies take 13 TB.
 
 [bench/README.md](../bench/README.md#two-billion-keys) has the commands.
 
@@ -13,11 +13,11 @@ The machines that can be had have 32 GiB of disk whatever their size, and 4 GiB 
 
 | | For each key | With 40 million keys | A server has |
 |---|---|---|---|
-| The store, written once | About 600 B | 24 GB | 34 GB, less its system |
-| Half an hour of the load's writes, and the reserve | | 1.2 GB | |
+| The store, written once | 647 B, by the second million of a store | 25.9 GB | 34 GB, less its system |
+| Half an hour of the load's writes, and the reserve | | 1.5 GB | |
 | The index | 50 B | 2 GB | 4 GiB. A replica refuses new keys from 50 million on, and warns from 40 |
 
-That makes **50 groups, or 500 servers**. With 40 groups both limits would be reached. No slack is kept, and nothing is overwritten before the load, so compaction needs only the reserve.
+That makes **50 groups, or 500 servers**. With 40 groups both limits would be passed. Values of 200 B take 544 B, and would need 23 GB in all. No slack is kept, and nothing is overwritten before the load, so compaction needs only the reserve.
 About a twentieth of each store fits in the page cache, so nearly every get of a cold key reads the disk.
 
 The backup takes about 360 B a key with its indexes, which is 720 GB. Fifty callers' machines hold 14 GB each. They have four cores, since a write cost a caller 49 µs [on such machines](where-the-time-goes.md), with their tunnels.
@@ -29,7 +29,7 @@ One more machine has eight cores, and adds the restore points. That is 708 cores
 | Writing the keys | 13 | A server took 14 µs a write, and a caller 49 |
 | The peak, through the library and through gateways | 4 | |
 | The backup and two points, under the peak | 14 | A guess of 70,000 cold gets a second for each group |
-| The restore of ten million keys | 3 | |
+| The restore of three million keys | 3 | |
 | The outage and return, and the sample | 7 | |
 
 Those 51 minutes are 600 core-hours.
