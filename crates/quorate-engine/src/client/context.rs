@@ -47,7 +47,7 @@ pub(crate) struct Context<C> {
     pub(crate) round: Round,
     /// When to look at keys' writes again. Some may no longer need it.
     pub(crate) alarms: BTreeSet<(Micros, RowId)>,
-    /// The same for pending functions, which are many and are never taken out early.
+    /// The same for pending functions and dissent, which are many and are never taken out early.
     pub(crate) holds: BinaryHeap<Reverse<(Micros, RowId)>>,
     /// The rows whose writes have heard something.
     pub(crate) stirred: Vec<RowId>,

@@ -9,7 +9,7 @@ use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::{Fingerprint, Id};
-use quorate_protocol::register::{Choice, Read};
+use quorate_protocol::register::{Choice, Read, Witnesses};
 use quorate_protocol::slab::Slab;
 use quorate_protocol::time::Micros;
 
@@ -58,8 +58,8 @@ impl Job {
 
 /// What a round tells a key's call.
 pub(crate) enum News {
-    /// 2f+1 members of its column have promised, and hold this top.
-    Agreed(Fingerprint, Read<Arc<HashedWrite>>),
+    /// 2f+1 members of its column have promised, and hold this top. They are among these.
+    Agreed(Fingerprint, Read<Arc<HashedWrite>>, Witnesses),
     /// It has left its column.
     Left(Box<Leaver>),
     /// A member says that it has accepted the write at `ballot`.

@@ -2,12 +2,13 @@
 
 use super::links::{Session, ShownBounds};
 use super::ops::task::{Phase, Task};
+use super::ops::writes::{Said, Word};
 use super::policy::flow::FULL_BYTES;
 use super::policy::retention::weight;
 use super::{Cipher, Client, Event, Obstacle, Output};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::messages::Tell;
-use quorate_protocol::map::{GroupId, NodeId};
+use quorate_protocol::map::NodeId;
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
@@ -123,9 +124,7 @@ impl<C: Cipher> Client<C> {
             _ if !counts => return,
             Reply::Tell { id, .. } | Reply::Declined { id, .. }
                 if self.cx.group_of(&id) != group => {}
-            Reply::Tell { id, tell, clock } => {
-                self.take_tell((group, place), id, tell, (clock, bytes))
-            }
+            Reply::Tell { id, tell, clock } => self.take_tell(place, id, tell, (clock, bytes)),
             Reply::Declined { id, ballot, why } => self.take_refusal(place, id, ballot, why),
             reply => {
                 let task = request.and_then(|it| self.tasks.get_mut(&it));
@@ -143,14 +142,8 @@ impl<C: Cipher> Client<C> {
         }
     }
 
-    fn take_tell(
-        &mut self,
-        (group, place): (GroupId, usize),
-        id: Id,
-        tell: Tell,
-        (clock, bytes): (Micros, usize),
-    ) {
-        let Self { cx, tasks, gets, rows, .. } = self;
+    fn take_tell(&mut self, place: usize, id: Id, tell: Tell, (clock, bytes): (Micros, usize)) {
+        let Self { cx, tasks, gets, .. } = self;
         let Some((bounds, tell)) = cx.screen(place, &id, tell) else { return };
         for request in gets.get(&id).into_iter().flatten() {
             let task = tasks.get_mut(request).expect("a listed get is running");
@@ -161,19 +154,20 @@ impl<C: Cipher> Client<C> {
                 self.stirred_tasks.extend(round.admit_tell(place).then_some(*request));
             }
         }
+        self.tell_call(id, (Word { place, said: Said::Tell(bounds, tell, bytes) }, Some(clock)));
+    }
+
+    fn tell_call(&mut self, id: Id, word: (Word, Option<Micros>)) {
+        let Self { cx, tasks, rows, .. } = self;
+        let Some(writes) = rows.of(&id) else { return };
         // The column must first drop the answers that no longer count.
-        let era = cx.link(group, place).era;
-        let take_promise = |lookup, number| match tasks.get_mut(&lookup)? {
+        let take_promise = |(place, era), (lookup, number)| match tasks.get_mut(&lookup)? {
             Task { round, phase: Phase::Lookup(column) } if round.is_synced_with(era) => {
                 column.take_answer(place, number)
             }
             _ => None,
         };
-        let Some(writes) = rows.of(&id) else { return };
-        let is_news = writes.is_news(place, &tell);
-        if writes.hear(cx, (place, clock, bytes), (bounds, tell), take_promise) {
-            writes.stir_by(cx, place, is_news);
-        }
+        writes.hear(cx, word, take_promise);
     }
 
     fn take_refusal(&mut self, place: usize, id: Id, ballot: Option<Ballot>, why: Refusal) {
@@ -183,9 +177,6 @@ impl<C: Cipher> Client<C> {
             task.round.replied(place);
             task.refused(&mut self.cx, place, why);
         }
-        if let Some(writes) = self.rows.of(&id) {
-            writes.declined(&mut self.cx, place, ballot, why);
-            writes.stir_by(&mut self.cx, place, true);
-        }
+        self.tell_call(id, (Word { place, said: Said::Declined(ballot, why) }, None));
     }
 }

@@ -25,7 +25,7 @@ mod votes;
 
 pub use get::{Get, GetStep, Read};
 pub use proposer::{
-    Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, Steps, WriteStep,
+    Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, Steps, Witnesses, WriteStep,
 };
 pub use saved::{Choice, Saved};
 pub use votes::VoteCount;

@@ -49,6 +49,22 @@ pub struct Parent {
     pub missing_under: Option<Horizon>,
 }
 
+/// The members on whose answers an offer may rest. All from the 64th on count as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witnesses(u64);
+
+impl Witnesses {
+    pub(super) fn include(self, member: usize) -> bool {
+        self.0 & Self::from_iter([member]).0 != 0
+    }
+}
+
+impl FromIterator<usize> for Witnesses {
+    fn from_iter<I: IntoIterator<Item = usize>>(members: I) -> Self {
+        Self(members.into_iter().fold(0, |bits, member| bits | 1 << member.min(63)))
+    }
+}
+
 /// The contents of a new write.
 #[derive(Clone, Debug)]
 pub struct Draft {

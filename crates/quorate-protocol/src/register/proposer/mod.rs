@@ -30,6 +30,8 @@ struct Base {
     candidate: Option<Candidate>,
     trail: Trail,
     write: Option<Arc<HashedWrite>>,
+    /// Present while it rests on a column, and not on the call's own tally.
+    column: Option<Witnesses>,
 }
 
 #[derive(Debug)]
@@ -105,7 +107,7 @@ impl Proposer {
                 assert_eq!(*write.key(), key, "a promise is kept for one key");
                 call.promises = Promises::new(cx.faults(), ballot);
                 let trail = trail_after(write.rank().fingerprint, None);
-                call.offer(Base { candidate: None, trail, write: Some(write) }, out);
+                call.offer(Base { candidate: None, trail, write: Some(write), column: None }, out);
             }
             None => out.push(WriteStep::Prepare { above: Ballot::ZERO, passes_ceiling: false }),
         }
@@ -148,9 +150,15 @@ impl Proposer {
     /// Takes the place of the promises of 2f+1 members that all hold one top as accepted or final. That
     /// makes it current and decided. `read` has its write, unless the call needs none.
     ///
-    /// None of those promises may have been handed back. If any member recalls one or is forgotten, the
-    /// offer is withdrawn, and the driver must send the prepare again.
-    pub fn agreed(&mut self, top: Fingerprint, read: Read<Arc<HashedWrite>>, out: &mut Steps) {
+    /// None of those promises may have been handed back. If any of the `witnesses` recalls one or is
+    /// forgotten, the offer is withdrawn, and the driver must send the prepare again.
+    pub fn agreed(
+        &mut self,
+        top: Fingerprint,
+        read: Read<Arc<HashedWrite>>,
+        witnesses: Witnesses,
+        out: &mut Steps,
+    ) {
         assert!(
             matches!(self.phase, Phase::Preparing) && !self.is_in_doubt(),
             "it is a first prepare"
@@ -159,7 +167,12 @@ impl Proposer {
         let rank = Rank { ballot: Ballot::ZERO, fingerprint: top };
         let (candidate, trail) =
             (Some(Candidate { rank, is_decided: true }), trail_after(top, None));
-        self.phase = Phase::Offered(Base { candidate, trail, write: write.clone() });
+        self.phase = Phase::Offered(Base {
+            candidate,
+            trail,
+            write: write.clone(),
+            column: Some(witnesses),
+        });
         let (ballot, is_decided, is_settled) = (self.ballot(), true, true);
         let parent = Parent { ballot, write, is_decided, is_settled, watermark, missing_under };
         out.push(WriteStep::Offer(parent));
@@ -218,7 +231,7 @@ impl Proposer {
             Verdict::Promised => answer.into_iter().for_each(|it| self.promises.promised(it)),
             Verdict::Recalled(recall) => {
                 self.promises.release(member);
-                self.review_offer(out);
+                self.review_offer(member, out);
                 out.push(WriteStep::Send(To::Member(member), Ask::HandBack(recall)));
             }
             Verdict::Queued if !self.asked.queued_by.contains(&member) => {
@@ -268,7 +281,7 @@ impl Proposer {
         self.known.forget(member);
         self.promises.forget(member);
         self.recovery.forget(member);
-        self.review_offer(out);
+        self.review_offer(member, out);
     }
 
     /// The key has other voters now, so it drops all answers and prepares again.
@@ -387,9 +400,13 @@ impl Proposer {
         self.phase = Phase::Offered(base);
     }
 
-    /// Withdraws an offer that the remaining promises no longer bear out.
-    fn review_offer(&mut self, out: &mut Steps) {
-        let (Phase::Offered(base), true) = (&self.phase, self.may_release) else { return };
+    /// Withdraws an offer that the promises no longer bear out without this member's.
+    fn review_offer(&mut self, member: usize, out: &mut Steps) {
+        let (Phase::Offered(base), true) = (&mut self.phase, self.may_release) else { return };
+        base.column.take_if(|witnesses| witnesses.include(member));
+        if base.column.is_some() {
+            return;
+        }
         let tally = self.promises.tally();
         if !base.candidate.map_or(tally.has_quorum(|_| true), |it| tally.is_current(it.rank)) {
             self.phase = Phase::Preparing;
@@ -456,7 +473,7 @@ impl Proposer {
                 found.links.insert(0, write.link().clone());
                 self.propose(write.identity(self.ballot(), trail, cx).into(), Some(found), out);
             }
-            None => self.offer(Base { candidate: Some(parent), trail, write }, out),
+            None => self.offer(Base { candidate: Some(parent), trail, write, column: None }, out),
         }
         true
     }
@@ -491,7 +508,10 @@ impl Proposer {
             && !shown.into_iter().any(|top| self.may_be_intent(cx, top));
         if has_quorum && parent.is_none() && needs_no_parent {
             // So any key can be overwritten, whatever its members hold.
-            return self.offer(Base { candidate: None, trail: Trail::default(), write: None }, out);
+            return self.offer(
+                Base { candidate: None, trail: Trail::default(), write: None, column: None },
+                out,
+            );
         }
         if self.promises.is_doubted() && !self.promises.is_queued() {
             return self.prepare_again(true, out);

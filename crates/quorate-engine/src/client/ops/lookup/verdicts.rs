@@ -15,7 +15,7 @@ use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::write::Flags;
 use quorate_protocol::prefetch::prefetch;
 use quorate_protocol::record::Fingerprint;
-use quorate_protocol::register::{Context as _, Read};
+use quorate_protocol::register::{Context as _, Read, Witnesses};
 use quorate_protocol::rules::columns::{self, Tally};
 use quorate_protocol::rules::tally;
 use quorate_protocol::wire::Cell;
@@ -26,6 +26,7 @@ const PREFETCHED_BYTES: usize = 512;
 /// What a pass over the open keys needs to know of the members.
 struct View<'a> {
     columns: SmallVec<[(usize, &'a [Fingerprint]); 10]>,
+    witnesses: Witnesses,
     /// The members that are still worth waiting for.
     awaited: SmallVec<[usize; 10]>,
     awaits_deferred: bool,
@@ -99,7 +100,7 @@ impl Lookup {
         if self.is_of_prepares() {
             let Read { write, watermark, missing_under } = read;
             let read = Read { write: write.map(Arc::new), watermark, missing_under };
-            cx.jobs.tell(self.readers[number][0], News::Agreed(agreed, read));
+            cx.jobs.tell(self.readers[number][0], News::Agreed(agreed, read, view.witnesses));
         } else {
             cx.counters.count_read(1 + usize::from(cx.jobs.has_looked(&self.readers[number])));
             cx.end_read(&self.readers[number], key.id, (&read, None), view.times);
@@ -178,7 +179,7 @@ impl Lookup {
         awaits_deferred: bool,
     ) -> Vec<(usize, Verdict)> {
         let answered = self.columns.iter().enumerate();
-        let columns = answered
+        let columns: SmallVec<_> = answered
             .filter_map(|(place, column)| Some((place, &column.as_ref()?.found.fingerprints[..])))
             .collect();
         let watermarks =
@@ -186,8 +187,17 @@ impl Lookup {
         let mut watermarks: SmallVec<[Ballot; 10]> = watermarks.collect();
         let watermark = *watermarks.select_nth_unstable(cx.faults()).1;
         let times = cx.read_times(round.group, self.sent);
-        let mut view =
-            View { columns, awaited, awaits_deferred, senders, watermark, times, absent: None };
+        let witnesses = columns.iter().map(|(place, _)| *place).collect();
+        let mut view = View {
+            columns,
+            witnesses,
+            awaited,
+            awaits_deferred,
+            senders,
+            watermark,
+            times,
+            absent: None,
+        };
         let mut verdicts = Vec::with_capacity(self.open_count.min(numbers.len()));
         for numbers in numbers.chunks(STRIDE) {
             let open = numbers.iter().map(|&number| usize::from(number));

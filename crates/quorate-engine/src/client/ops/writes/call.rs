@@ -3,11 +3,13 @@
 //! An unopposed call shares a column and a batch with others, and needs nothing of its own. Any other
 //! goes on *alone*, with a round and timers.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use super::RowId;
+use super::dissent::{Dissent, Said, Word};
 use super::patience::{Awaited, Patience};
 use super::repeats::Repeats;
 use crate::client::context::Context;
@@ -25,7 +27,7 @@ use quorate_protocol::record::Id;
 use quorate_protocol::register::{
     Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, Steps, To, WriteStep,
 };
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::{Refusal, Request, RequestId};
 
 /// Where the write at the present ballot is.
@@ -90,6 +92,7 @@ pub(super) struct Call {
     failure: Option<Cause>,
     /// The group's serial when it last dropped the answers that no longer count.
     serial: u64,
+    dissent: Option<Box<Dissent>>,
     alone: Option<Box<Alone>>,
 }
 
@@ -124,6 +127,7 @@ impl Call {
             sent_bytes: 0,
             failure: None,
             serial: cx.group(group).serial,
+            dissent: None,
             alone: None,
         }
     }
@@ -164,6 +168,8 @@ impl Call {
         index: usize,
     ) {
         self.sent = Sent::InBatch(request, index);
+        // A member that has refused its prepare will refuse its write too.
+        self.dissent.take_if(|_| self.alone.is_none());
         if self.alone.as_ref().is_some_and(|alone| alone.is_refused) {
             cx.watched.push((request, index));
         }
@@ -185,8 +191,12 @@ impl Call {
         self.alone.as_ref().map(|alone| &alone.round)
     }
 
-    pub(super) fn is_news(&mut self, place: usize, tell: &Tell) -> bool {
-        self.alone.as_mut().is_none_or(|alone| alone.repeats.is_news(place, tell))
+    /// Whether this differs from the member's last message of its kind.
+    pub(super) fn is_news(&mut self, word: &Word) -> bool {
+        match (&mut self.alone, &word.said) {
+            (Some(alone), Said::Tell(_, tell, _)) => alone.repeats.is_news(word.place, tell),
+            _ => true,
+        }
     }
 
     pub(super) fn admit_tell(&mut self, place: usize) -> bool {
@@ -224,6 +234,7 @@ impl Call {
 
     fn forget(&mut self, place: usize) {
         self.proposer.forget(place, &mut self.steps);
+        self.dissent.iter_mut().for_each(|it| it.words.retain(|word| word.place != place));
         self.alone.iter_mut().for_each(|alone| alone.copies.answered(place));
     }
 
@@ -257,15 +268,63 @@ impl Call {
     }
 
     /// Whether this answers something that it has asked, and not an earlier call.
-    pub(super) fn has_asked_for(&self, tell: &Tell) -> bool {
-        match tell {
-            Tell::Verdict { ballot, .. } => *ballot == self.proposer.ballot(),
-            Tell::Shown(round, _) => self.alone.is_some() && *round >= self.first,
-            Tell::Certified(_) | Tell::Headers(_) => self.alone.is_some(),
+    pub(super) fn has_asked_for(&self, said: &Said) -> bool {
+        match said {
+            Said::Tell(_, Tell::Verdict { ballot, .. }, _) | Said::Declined(Some(ballot), _) => {
+                *ballot == self.proposer.ballot()
+            }
+            Said::Tell(_, Tell::Shown(round, _), _) => self.alone.is_some() && *round >= self.first,
+            Said::Tell(_, Tell::Certified(_) | Tell::Headers(_), _) => self.alone.is_some(),
+            Said::Declined(None, _) => self.alone.is_some() && !self.proposer.is_accepting(),
         }
     }
 
-    pub(super) fn hear(
+    /// Puts a word [aside](super::dissent) if it may. Otherwise it gives those to [take](Self::take), which end with that.
+    pub(super) fn put_aside<C: Cipher>(
+        &mut self,
+        cx: &mut Context<C>,
+        word: Word,
+    ) -> Option<impl Iterator<Item = Word> + use<C>> {
+        self.sync(cx);
+        if let Said::Tell(_, Tell::Verdict { verdict: Verdict::Uncovered, .. }, _) = word.said {
+            let session = &mut cx.link(self.group, word.place).session;
+            session.iter_mut().for_each(|it| it.ceiling = Ballot::ZERO);
+        }
+        let dissent = self.alone.is_none().then(|| self.dissent.get_or_insert_default());
+        let Some(dissent) = dissent.filter(|it| it.has_room(&word, cx.threshold())) else {
+            return Some(self.dissent.take().into_iter().flat_map(|it| it.words).chain([word]));
+        };
+        dissent.words.push(word);
+        if dissent.due.is_none() && matches!(self.sent, Sent::InBatch(..)) {
+            let ranking = &cx.group(self.group).ranking;
+            let wait = ranking.hedge() + ranking.signal.vote_trip;
+            let due = (cx.now.steady + wait).next_multiple_of(MILLISECOND);
+            cx.holds.push(Reverse((*dissent.due.insert(due), self.row)));
+        }
+        None
+    }
+
+    pub(super) fn take(&mut self, cx: &mut Context<impl Cipher>, Word { place, said }: Word) {
+        match said {
+            Said::Tell(bounds, tell, bytes) => self.hear(cx, place, (bounds, tell), bytes),
+            Said::Declined(_, why) => self.refused(cx, place, why),
+        }
+    }
+
+    /// Takes what it has put aside, if it has gone on alone anyway or its write is late.
+    fn review_dissent(&mut self, cx: &mut Context<impl Cipher>) {
+        let is_due = |it: &mut Box<Dissent>| {
+            self.column.is_none()
+                && (self.alone.is_some() || it.due.is_some_and(|due| due <= cx.now.steady))
+        };
+        for word in self.dissent.take_if(is_due).into_iter().flat_map(|it| it.words) {
+            if self.has_asked_for(&word.said) {
+                self.take(cx, word);
+            }
+        }
+    }
+
+    fn hear(
         &mut self,
         cx: &mut Context<impl Cipher>,
         place: usize,
@@ -280,10 +339,6 @@ impl Call {
                 return self.refused(cx, place, Refusal::Unfinished);
             }
             Tell::Verdict { verdict: Verdict::Uncovered, .. } => {
-                cx.link(self.group, place)
-                    .session
-                    .iter_mut()
-                    .for_each(|it| it.ceiling = Ballot::ZERO);
                 return self.refused(cx, place, Refusal::Overloaded);
             }
             Tell::Verdict { verdict: Verdict::Preempted, tail, .. } => {
@@ -303,22 +358,6 @@ impl Call {
         round.members[place].asked |= matches!(tell, Tell::Verdict { .. });
         round.heard(place, bytes);
         self.proposer.hear(place, bounds, tell, &mut self.steps);
-    }
-
-    /// A member has refused a read, or the prepare or write at `ballot`.
-    pub(super) fn declined(
-        &mut self,
-        cx: &mut Context<impl Cipher>,
-        place: usize,
-        ballot: Option<Ballot>,
-        why: Refusal,
-    ) {
-        if ballot.map_or(self.alone.is_some() && !self.proposer.is_accepting(), |it| {
-            it == self.proposer.ballot()
-        }) {
-            self.sync(cx);
-            self.refused(cx, place, why);
-        }
     }
 
     fn refused(&mut self, cx: &mut Context<impl Cipher>, place: usize, why: Refusal) {
@@ -342,7 +381,9 @@ impl Call {
         self.sync(cx);
         match news {
             News::Agreed(..) | News::Left(_) if self.column.take().is_none() => {}
-            News::Agreed(top, read) => self.proposer.agreed(top, read, &mut self.steps),
+            News::Agreed(top, read, members) => {
+                self.proposer.agreed(top, read, members, &mut self.steps)
+            }
             News::Left(leaver) => self.leave_column(cx, *leaver),
             News::Voted { place, ballot, tail } => {
                 self.proposer.hear_vote(place, ballot, tail);
@@ -355,7 +396,9 @@ impl Call {
             News::Withheld { place, ballot } if ballot == self.proposer.ballot() => {
                 let (verdict, tail) = (Verdict::Preempted, ballot);
                 let refusal = Tell::Verdict { ballot, verdict, tail, shown: None };
-                self.hear(cx, place, (Bounds::default(), refusal), 0);
+                let word = Word { place, said: Said::Tell(Bounds::default(), refusal, 0) };
+                let words = self.put_aside(cx, word);
+                words.into_iter().flatten().for_each(|word| self.take(cx, word));
             }
             News::Chosen(write, votes) => self.proposer.chosen(write, votes, &mut self.steps),
             News::Withheld { .. } | News::Clocks(_) => {}
@@ -451,7 +494,8 @@ impl Call {
         if self.alone.as_ref().is_some_and(|alone| alone.pause.is_some()) {
             self.steps.push(WriteStep::Prepare { above: Ballot::ZERO, passes_ceiling: false });
         }
-        (self.group, self.column, self.alone) = (cx.group_of(&self.id), None, None);
+        (self.group, self.column) = (cx.group_of(&self.id), None);
+        (self.dissent, self.alone) = (None, None);
         self.serial = cx.group(self.group).serial;
         self.proposer.change_epoch(&mut self.steps);
     }
@@ -463,6 +507,7 @@ impl Call {
         deadline: impl FnOnce(&Jobs) -> Micros,
     ) -> Need {
         self.sync(cx);
+        self.review_dissent(cx);
         if self.alone.is_some() && self.column.is_none() {
             cx.counters.reviews += 1;
             self.proposer.act(&mut cx.evidence(self.group), &mut self.steps);
@@ -515,6 +560,7 @@ impl Call {
                 WriteStep::Withdraw => {
                     self.offer = None;
                     self.alone(cx);
+                    self.review_dissent(cx);
                 }
                 WriteStep::Propose(_) if self.withheld.is_some() => {}
                 WriteStep::Propose(write) => {

@@ -7,12 +7,13 @@
 //! |---|---|
 //! | `rows` | The slab that holds them |
 //! | `admission` | When a key's operations may begin, and the column that they begin in |
-//! | `call`, `patience`, `repeats` | The rounds of one call |
+//! | `call`, `dissent`, `patience`, `repeats` | The rounds of one call |
 //! | `merge` | Running the operations' functions |
 //! | `kept`, `doubts` | Promises, and writes of unknown outcome, that outlast their calls |
 
 mod admission;
 mod call;
+mod dissent;
 mod doubts;
 mod kept;
 mod merge;
@@ -28,6 +29,7 @@ use smallvec::SmallVec;
 
 use admission::Admission;
 use call::{Call, Need};
+pub(crate) use dissent::{Said, Word};
 pub use doubts::Doubts;
 pub(crate) use kept::KeptPromises;
 use merge::{Entries, Entry, Hold, Merged, Scene};
@@ -39,14 +41,13 @@ use crate::client::context::Context;
 use crate::client::jobs::{JobId, Jobs, News};
 use crate::client::policy::bandwidth::LARGE;
 use crate::client::{Cause, Cipher, Client, Found, Host, Replacement, Saved, Times};
-use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::messages::{Shown, Tell};
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::{Goal, KeptPromise, Outcome, Parent, Purpose, Read};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::wire::{Refusal, RequestId, Shortage};
+use quorate_protocol::wire::{RequestId, Shortage};
 
 /// So many rows are prefetched together, and have their writes sealed together.
 pub(crate) const STRIDE: usize = 16;
@@ -191,7 +192,7 @@ impl Writes {
     }
 
     /// Has it act on what a member has said: at once, or soon if that member repeats itself or says too much.
-    pub(crate) fn stir_by(&mut self, cx: &mut Context<impl Cipher>, place: usize, is_news: bool) {
+    fn stir_by(&mut self, cx: &mut Context<impl Cipher>, place: usize, is_news: bool) {
         if is_news && self.call().is_some_and(|call| call.admit_tell(place)) {
             self.stir(cx);
         } else {
@@ -222,11 +223,6 @@ impl Writes {
         }
     }
 
-    /// Whether this differs from the member's last message of its kind.
-    pub(crate) fn is_news(&mut self, place: usize, tell: &Tell) -> bool {
-        self.call().is_none_or(|call| call.is_news(place, tell))
-    }
-
     pub(crate) fn lighten(&mut self, place: usize) -> bool {
         self.call().is_some_and(|call| call.lighten(place))
     }
@@ -250,38 +246,33 @@ impl Writes {
         self.call().into_iter().for_each(|call| call.join_batch(cx, request, index));
     }
 
-    pub(crate) fn declined(
-        &mut self,
-        cx: &mut Context<impl Cipher>,
-        place: usize,
-        ballot: Option<Ballot>,
-        why: Refusal,
-    ) {
-        self.call().into_iter().for_each(|call| call.declined(cx, place, ballot, why));
-    }
-
-    /// Takes in what a member says, with its clock and weight. Returns whether that concerns its call.
+    /// Takes in what a member says, and its clock if it has given that.
     ///
-    /// `take_promise` takes the member's promise out of a column. A column must not count one that the call
+    /// `take_promise` takes out of a column the promise of the member that has this place and era. A column must not count one that the call
     /// may hand back.
     pub(crate) fn hear(
         &mut self,
         cx: &mut Context<impl Cipher>,
-        (place, clock, bytes): (usize, Micros, usize),
-        (bounds, tell): (Bounds, Tell),
-        take_promise: impl FnOnce(RequestId, usize) -> Option<(Bounds, Box<Shown>)>,
-    ) -> bool {
-        let Some(call) = self.call().filter(|call| call.has_asked_for(&tell)) else { return false };
-        if let Some((bounds, shown)) =
-            call.column.and_then(|(lookup, number)| take_promise(lookup, number))
-        {
-            call.promised(cx, place, bounds, shown);
-        }
-        if matches!(tell, Tell::Verdict { .. }) {
+        (word, clock): (Word, Option<Micros>),
+        mut take_promise: impl FnMut((usize, u64), (RequestId, usize)) -> Option<(Bounds, Box<Shown>)>,
+    ) {
+        let Some(call) = self.call().filter(|call| call.has_asked_for(&word.said)) else { return };
+        let place = word.place;
+        if let (Said::Tell(_, Tell::Verdict { .. }, _), Some(clock)) = (&word.said, clock) {
             cx.note_clock((call.group, place), call.began.steady, clock);
         }
-        call.hear(cx, place, (bounds, tell), bytes);
-        true
+        let is_news = call.is_news(&word);
+        let Some(words) = call.put_aside(cx, word) else { return };
+        for word in words {
+            if let (Said::Tell(..), Some(column)) = (&word.said, call.column)
+                && let era = cx.link(call.group, word.place).era
+                && let Some((bounds, shown)) = take_promise((word.place, era), column)
+            {
+                call.promised(cx, word.place, bounds, shown);
+            }
+            call.take(cx, word);
+        }
+        self.stir_by(cx, place, is_news);
     }
 
     pub(crate) fn hear_news(&mut self, cx: &mut Context<impl Cipher>, job: JobId, news: News) {
