@@ -17,6 +17,7 @@ mod credentials;
 mod crowds;
 mod damage;
 mod disk;
+mod dissent;
 mod drops;
 mod ended_signers;
 mod eras;
