@@ -52,6 +52,11 @@ pub(crate) trait Store: Clone {
     type Queue: Queue;
 
     fn queue(&self) -> Self::Queue;
+
+    /// The bytes of replies up to which a transaction can go where its rivals run.
+    fn reply_room(&self) -> usize {
+        usize::MAX
+    }
 }
 
 /// One connection's operations.

@@ -49,6 +49,9 @@ const WAVE_LOADS: (usize, usize) = (2 * load(Method::Get), load(Method::Update))
 /// How many commands a wave may have however busy the cluster is.
 const ASSURED_MEMBERS: usize = 8;
 
+/// What a reply counts for besides its value.
+const REPLY_BYTES: usize = 64;
+
 /// How large a wave may be.
 pub(crate) struct Room {
     /// In commands, if it only reads.
@@ -206,8 +209,8 @@ impl Window {
     }
 
     /// How large a wave may be, if its replies have `room` bytes. It aims at half of those, since it fails whole if they
-    /// don't fit.
-    pub(crate) fn room_for_wave(&mut self, room: usize, is_long: bool) -> Room {
+    /// don't fit. It also keeps them within what a `home` can give, since even reads go there if their keys keep changing.
+    pub(crate) fn room_for_wave(&mut self, (room, home): (usize, usize), is_long: bool) -> Room {
         let (bytes, size) = self.bytes_and_size();
         let values = (bytes / size).min(room / 2 / self.size().max(1)).saturating_sub(self.values);
         let width = if is_long { self.width } else { usize::MAX };
@@ -218,6 +221,7 @@ impl Window {
             (if is_swamped { 1 } else { ASSURED_MEMBERS }, self.limits.1.saturating_sub(self.load));
         let [to_read, to_write] =
             [WAVE_LOADS.0, WAVE_LOADS.1].map(|load| (free / load).clamp(least, width));
+        let values = values.min((home / (self.recent + self.recent / 4 + REPLY_BYTES)).max(1));
         Room { to_read, to_write, values, keys: bytes / self.recent.max(1) }
     }
 

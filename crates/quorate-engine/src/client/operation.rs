@@ -86,6 +86,10 @@ pub trait Host {
         Poll::Ready(false)
     }
 
+    /// That write has lost the turn in which its function was [pending](Decision::Pending). The function is called again
+    /// once it has another.
+    fn lose_turn(&mut self, _: Token) {}
+
     /// Whether nobody waits for that write any longer. It then fails rather than wait behind a rival.
     fn is_left(&self, _: Token) -> bool {
         false
@@ -131,6 +135,9 @@ pub struct Write {
     pub longest_hold: Micros,
     /// How long rivals should wait for its turn, if 250 ms may be too short. They wait 2 s at most.
     pub turn: Option<Micros>,
+    /// Whether it shares its first ballot with the others like it that are submitted between the same two polls. Members
+    /// serve the lowest ballot first, so two callers that each keep the turns of many keys then never wait for each other.
+    pub is_joint: bool,
     /// Whether its effect is signed only with the [host's consent](Host::consent). After a refusal it fails.
     pub needs_consent: bool,
     /// Another client's write, which counts as the result of its function. So it has a certificate if that has taken
@@ -161,6 +168,7 @@ impl Write {
             is_prompt: false,
             longest_hold: 100 * MILLISECOND,
             turn: None,
+            is_joint: false,
             needs_consent: false,
             adopted: None,
         }

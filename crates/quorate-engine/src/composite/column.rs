@@ -12,6 +12,9 @@ use quorate_protocol::record::Id;
 pub(super) trait Column {
     fn decide(self: Rc<Self>, key: Id, turn: &Turn) -> Decision;
 
+    /// See [`Host::lose_turn`](crate::client::Host::lose_turn).
+    fn lose_turn(self: Rc<Self>, _key: Id) {}
+
     fn end(self: Rc<Self>, key: Id, ended: Ended);
 }
 

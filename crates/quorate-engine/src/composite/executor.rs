@@ -565,6 +565,13 @@ impl Host for Executor {
         }
     }
 
+    fn lose_turn(&mut self, token: Token) {
+        let decider = |slot| self.handle.shared.calls.borrow().slots[slot].decider.clone();
+        if let Some(Decider::Column(column, id)) = own_slot(token).map(decider) {
+            column.lose_turn(id);
+        }
+    }
+
     fn is_left(&self, token: Token) -> bool {
         let slots = &self.handle.shared.calls.borrow().slots;
         own_slot(token).is_some_and(|slot| matches!(slots[slot].decider, Decider::Left))

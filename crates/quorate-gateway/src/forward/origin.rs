@@ -119,6 +119,10 @@ fn agents(layout: &Layout, gateways: usize) -> Vec<usize> {
 impl Store for Origin {
     type Queue = OriginQueue;
 
+    fn reply_room(&self) -> usize {
+        if self.homes.is_alone() { usize::MAX } else { super::MAX_FORWARDED }
+    }
+
     fn queue(&self) -> OriginQueue {
         let routes = self.routes.as_ref().map(|routes| (routes.borrow().clone(), routes.clone()));
         let (errands, mailbox, forwarded, ended) = Default::default();

@@ -74,7 +74,8 @@ impl<S: Store> Lanes<S> {
         if own.next().is_empty() || !is_ordered && own.on_key().is_some() {
             return None;
         }
-        let room = self.window.room_for_wave(start.account.room(false), self.deadlines.is_long());
+        let rooms = (start.account.room(false), self.store.reply_room());
+        let room = self.window.room_for_wave(rooms, self.deadlines.is_long());
         let (mut members, mut tally, mut scripts) = (Vec::new(), Tally::default(), 0);
         // A step is here once for each member that it follows.
         let mut behind = BinaryHeap::from([Reverse(first)]);

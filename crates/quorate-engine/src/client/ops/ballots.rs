@@ -3,6 +3,8 @@
 //! Ballots follow the wall clock, plus a lead that the client learns from being preempted. That lead
 //! lasts, and spreads through the ceilings that it signs, so no liar may be able to raise it for ever.
 
+use std::collections::VecDeque;
+
 use crate::client::context::Context;
 use crate::client::{Cipher, Output};
 use quorate_protocol::credential::Holder;
@@ -18,7 +20,10 @@ const HEADROOM: Micros = 2 * SECOND;
 /// Claims that no signature proves can put ballots this far ahead of the clock, and no further.
 pub(super) const UNPROVEN_LEAD: Micros = 60 * SECOND;
 
-/// The ballots of one era. They never repeat.
+/// For how long a column's ballot may serve later columns.
+const SHARED_FOR: Micros = SECOND;
+
+/// The ballots of one era. None serves two calls of one key.
 #[derive(Default)]
 pub(crate) struct Ballots {
     writer: u64,
@@ -32,11 +37,26 @@ pub(crate) struct Ballots {
     pub(crate) ceiling: Option<Signed<Ceiling>>,
     /// When it may next sign its clock on request.
     next_clock: Micros,
+    /// Those of the latest columns, oldest first.
+    columns: VecDeque<ColumnBallot>,
+}
+
+#[derive(Clone, Copy)]
+struct ColumnBallot {
+    counter: Micros,
+    is_covered: bool,
+    /// When it was issued, on the steady clock.
+    issued: Micros,
 }
 
 impl Ballots {
     pub(crate) fn new(writer: u64) -> Self {
         Self { writer, ..Self::default() }
+    }
+
+    /// The highest counter that it has issued.
+    pub(crate) fn last(&self) -> Micros {
+        self.last
     }
 
     /// Goes back to the clock in a new era, since a thief may have driven the last one's ballots to their end.
@@ -96,10 +116,29 @@ impl<C: Cipher> Context<C> {
         Signed::new(&self.links.map.cluster, &self.key, body)
     }
 
-    /// A new ballot, if the last ceiling covers it. Replicas then most likely have that on their disks.
-    pub(crate) fn covered_ballot(&mut self) -> Option<Ballot> {
-        let covered = self.own_ceiling();
-        self.ballot(0).filter(|ballot| ballot.counter < covered)
+    /// The first ballot of a column whose counter is above `floor`, which may be a new one. Unless it `may_be_old`, it
+    /// is from this very moment. The flag says whether an earlier ceiling covers it, which replicas then most likely have on
+    /// their disks.
+    pub(crate) fn column_ballot(
+        &mut self,
+        floor: Micros,
+        may_be_old: bool,
+    ) -> Option<(Ballot, bool)> {
+        let (now, columns) = (self.now.steady, &mut self.ballots.columns);
+        while columns.pop_front_if(|it| it.issued + SHARED_FOR < now).is_some() {}
+        let is_unfit = |it: &ColumnBallot| it.counter <= floor || !may_be_old && it.issued < now;
+        let column = match columns.get(columns.partition_point(is_unfit)) {
+            Some(column) => *column,
+            None => {
+                let (ceiling, counter) = (self.own_ceiling(), self.ballot(0)?.counter);
+                let column = ColumnBallot { counter, is_covered: counter < ceiling, issued: now };
+                *self.ballots.columns.push_back_mut(column)
+            }
+        };
+        Some((
+            Ballot { writer: self.ballots.writer, ..self.eras.ballot(column.counter) },
+            column.is_covered,
+        ))
     }
 
     /// Signs its clock for the group of a member that asks, in a ceiling that is no higher than its last.

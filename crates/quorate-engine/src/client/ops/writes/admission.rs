@@ -3,6 +3,8 @@
 //! They take one place between them, and keep it while more come. If values are large they give it up
 //! after each call, or a few busy keys could fill the client's link with writes that no limit counts.
 
+use smallvec::SmallVec;
+
 use super::merge::Entry;
 use super::patience::first_turn;
 use super::{Next, RowId, STRIDE, Writes};
@@ -25,6 +27,13 @@ pub(super) enum Admission {
     Waiting,
     /// With the group in whose limits they have a place, if they took one.
     Begun(Option<GroupId>),
+}
+
+/// The prepares that share a ballot.
+struct Column {
+    prepare: Prepare,
+    is_covered: bool,
+    reads: Vec<Wanted>,
 }
 
 impl Entry {
@@ -103,7 +112,7 @@ impl<C: Cipher> Client<C> {
         let (size, (writes, is_new)) = (write.bytes, self.rows.open(id));
         let mut entry = Entry::new(job, Some(write), growth);
         entry.arrival = Some((since, size));
-        writes.push(entry, self.cx.now);
+        writes.push(&self.cx, entry);
         if is_new {
             let work = Work::Update(writes.row, size);
             self.enqueue(Waiting { job, id, since, deadline, work });
@@ -122,7 +131,7 @@ impl<C: Cipher> Client<C> {
             writes.admission = Admission::Begun(None);
             writes.stir(&mut self.cx);
         }
-        writes.push(entry, self.cx.now);
+        writes.push(&self.cx, entry);
     }
 
     /// Queues an identity write that may use the replicas' room for deciding open writes.
@@ -152,8 +161,8 @@ impl<C: Cipher> Client<C> {
         }
     }
 
-    /// Begins a call for each of these keys, and sends their prepares as one lookup under one ballot.
-    /// Returns that lookup, if members need no commit to answer it.
+    /// Begins a call for each of these keys, and sends their prepares as one lookup for each ballot, of which there is
+    /// seldom a second. Returns such a lookup, if members need no commit to answer it.
     pub(crate) fn prepare_in_column(
         &mut self,
         group: GroupId,
@@ -162,10 +171,8 @@ impl<C: Cipher> Client<C> {
         if rows.is_empty() {
             return None;
         }
-        let (cx, mut reads) = (&mut self.cx, Vec::with_capacity(rows.len()));
-        let (covered, turn) = (cx.covered_ballot(), first_turn(cx, group));
-        let ballot = covered.or_else(|| cx.ballot(0)).filter(|_| cx.check_has_key().is_ok());
-        let prepare = ballot.map(|ballot| Prepare { ballot, turn, is_urgent: false });
+        let (cx, mut columns) = (&mut self.cx, SmallVec::<[Column; 2]>::new());
+        let (has_key, turn) = (cx.check_has_key().is_ok(), first_turn(cx, group));
         for (at, &row) in rows.iter().enumerate() {
             if at % STRIDE == 0 {
                 self.rows.prefetch(rows[at..].iter().take(STRIDE).copied());
@@ -173,32 +180,49 @@ impl<C: Cipher> Client<C> {
             let Some(writes) = self.rows.get_mut(row).filter(|it| it.running.is_none()) else {
                 continue;
             };
-            let id = writes.id;
+            let (id, floor) = (writes.id, writes.floor);
             writes.next = Next::Unplanned;
             writes.entries.retain(|entry| cx.jobs.is_open(entry.job));
             if writes.entries.all().is_empty() || cx.kept.has(&id) {
                 writes.stir(cx);
                 continue;
             }
+            let is_joint = writes.entries.all()[0].write.as_ref().is_some_and(|it| it.is_joint);
             let call = writes.begin(cx, None);
-            match prepare
-                .filter(|_| call.turn.is_none())
-                .filter(|it| !call.is_urgent && call.round().is_none() && it.ballot > call.above)
-            {
-                Some(prepare) => {
-                    call.join_column(cx, prepare);
-                    call.is_uncovered = covered.is_none();
-                    let readers = Readers::from_slice(&[call.job]);
-                    reads.push(Wanted { id, readers, needs_value: call.goal == Goal::Update });
+            let may_join =
+                has_key && call.turn.is_none() && !call.is_urgent && call.round().is_none();
+            let ballot = may_join.then(|| cx.column_ballot(floor, is_joint)).flatten();
+            let Some((ballot, is_covered)) = ballot.filter(|it| it.0 > call.above) else {
+                writes.stir(cx);
+                continue;
+            };
+            let prepare = Prepare { ballot, turn, is_urgent: false };
+            call.join_column(cx, prepare);
+            call.is_uncovered = !is_covered;
+            let place = columns.iter().position(|it| it.prepare.ballot == ballot);
+            let column = &mut match place {
+                Some(place) => &mut columns[place],
+                None => {
+                    let reads = Vec::with_capacity(rows.len() - at);
+                    columns.push(Column { prepare, is_covered, reads });
+                    columns.last_mut().expect("it was just added")
                 }
-                None => writes.stir(cx),
             }
+            .reads;
+            let readers = Readers::from_slice(&[call.job]);
+            column.push(Wanted { id, readers, needs_value: call.goal == Goal::Update });
         }
-        if reads.is_empty() {
-            return None;
-        }
-        let request = self
-            .start(group, |cx, round| Phase::Lookup(Lookup::new(cx, round, reads, prepare).into()));
+        columns.into_iter().filter_map(|column| self.start_column(group, column)).last()
+    }
+
+    fn start_column(
+        &mut self,
+        group: GroupId,
+        Column { prepare, is_covered, reads }: Column,
+    ) -> Option<RequestId> {
+        let request = self.start(group, |cx, round| {
+            Phase::Lookup(Lookup::new(cx, round, reads, Some(prepare)).into())
+        });
         let Some(Phase::Lookup(lookup)) = self.tasks.get(&request).map(|task| &task.phase) else {
             unreachable!("a lookup waits for answers");
         };
@@ -207,6 +231,6 @@ impl<C: Cipher> Client<C> {
             let call = writes.and_then(Writes::call).expect("it has just begun");
             call.column = Some((request, number));
         }
-        covered.map(|_| request)
+        is_covered.then_some(request)
     }
 }

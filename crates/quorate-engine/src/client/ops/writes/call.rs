@@ -72,6 +72,8 @@ pub(super) struct Call {
     pub(super) offer: Option<Parent>,
     /// Whether its queue has moved, since that was last asked.
     pub(super) has_advanced: bool,
+    /// Whether an offer has been withdrawn, likewise.
+    pub(super) is_withdrawn: bool,
     /// Its first prepare's lookup and its number there, while that counts its promises.
     pub(super) column: Option<(RequestId, usize)>,
     pub(super) is_urgent: bool,
@@ -113,6 +115,7 @@ impl Call {
             began: cx.now,
             offer: None,
             has_advanced: false,
+            is_withdrawn: false,
             column: None,
             is_urgent: false,
             above: Ballot::ZERO,
@@ -558,7 +561,7 @@ impl Call {
                 WriteStep::Remind(to) => self.remind(cx, &to),
                 WriteStep::Offer(parent) => self.offer = Some(parent),
                 WriteStep::Withdraw => {
-                    self.offer = None;
+                    (self.offer, self.is_withdrawn) = (None, true);
                     self.alone(cx);
                     self.review_dissent(cx);
                 }

@@ -134,6 +134,8 @@ pub(crate) struct Writes {
     entries: Entries,
     /// When the last of those came.
     last_arrival: Now,
+    /// The client's last counter then, or when its last call ended. No call of the key has used a higher one.
+    floor: Micros,
     running: Option<Box<Running>>,
     next: Next,
     has_run: bool,
@@ -165,13 +167,14 @@ impl<C: Cipher> Client<C> {
 
 impl Writes {
     fn new(id: Id, row: RowId, admission: Admission) -> Self {
-        let (entries, last_arrival, running, has_run, is_stirred) = Default::default();
+        let (entries, last_arrival, floor, running, has_run, is_stirred) = Default::default();
         Self {
             id,
             row,
             admission,
             entries,
             last_arrival,
+            floor,
             running,
             next: Next::Unplanned,
             has_run,
@@ -179,9 +182,9 @@ impl Writes {
         }
     }
 
-    fn push(&mut self, entry: Entry, now: Now) {
+    fn push(&mut self, cx: &Context<impl Cipher>, entry: Entry) {
         self.entries.push(entry);
-        self.last_arrival = now;
+        (self.last_arrival, self.floor) = (cx.now, cx.ballots.last());
     }
 
     /// Has it advance before the client next waits.
@@ -393,6 +396,12 @@ impl Writes {
             if std::mem::take(&mut running.call.has_advanced) {
                 self.entries.all().iter().for_each(|it| cx.jobs.renew(it.job, cx.now.steady));
             }
+            if std::mem::take(&mut running.call.is_withdrawn) && running.hold.is_some() {
+                let hosted = merged
+                    .iter()
+                    .filter(|it| it.write.as_ref().is_some_and(|it| it.function.is_none()));
+                hosted.filter_map(|it| cx.jobs.token(it.job)).for_each(|it| host.lose_turn(it));
+            }
             if !running.call.is_in_doubt() && running.staked.take().is_some() {
                 merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
             }
@@ -599,6 +608,7 @@ impl Writes {
     fn end(&mut self, cx: &mut Context<impl Cipher>) -> Box<Running> {
         let mut running = self.running.take().expect("a call is running");
         running.call.end(cx);
+        self.floor = cx.ballots.last();
         running
     }
 

@@ -84,6 +84,8 @@ pub(super) struct Key {
     /// Absent if the attempt has left its turn, and must prepare the key again to lock it.
     writing: Option<Writing>,
     waiting: Option<Waiting>,
+    /// Whether it has lost the turn in which it was found, so that its value is counted already.
+    is_counted: bool,
 }
 
 impl Key {
@@ -130,6 +132,8 @@ pub(super) struct Keys {
     pub(super) held: Held,
     /// Present while they are being locked.
     pub(super) attempt: Option<Attempt>,
+    /// Whether the attempt has yet to use what they hold.
+    pub(super) is_gathering: bool,
     round: Countdown<Halt>,
     /// Those that need the attempt's task.
     reads: Vec<Id>,
@@ -217,8 +221,17 @@ impl Turns {
             step: Step::Idle,
             writing: None,
             waiting: None,
+            is_counted: false,
         }));
-        let keys = Keys { ids, all, held, attempt: None, round: Countdown::new(), reads: vec![] };
+        let keys = Keys {
+            ids,
+            all,
+            held,
+            attempt: None,
+            is_gathering: true,
+            round: Countdown::new(),
+            reads: vec![],
+        };
         Rc::new(Self { handle: handle.clone(), terms, keys: keys.into() })
     }
 
@@ -285,7 +298,8 @@ impl Turns {
             return handle.wake(key.id);
         }
         let (longest_hold, turn) = (2 * terms.patience, terms.is_slow.then_some(terms.patience));
-        let write = Write { keeps_promise: true, longest_hold, turn, ..Write::hosted() };
+        let write =
+            Write { keeps_promise: true, is_joint: true, longest_hold, turn, ..Write::hosted() };
         let mut write = Operation::Overdraw(Growth::Create, Box::new(write.into()));
         if keeping == Keeping::Always {
             write = Operation::Admitted(write.into());
@@ -355,6 +369,7 @@ impl Turns {
         use ErrorKind::{BadRecord, Clock, Unavailable};
         let (handle, key) = (&self.handle, &mut keys.all[place]);
         key.step = Step::Idle;
+        let is_counted = std::mem::take(&mut key.is_counted);
         if let Err(error) = result {
             key.found = None;
             key.leave(handle);
@@ -368,7 +383,9 @@ impl Turns {
             handle.with(|it| it.statuses.highest = it.statuses.highest.max(prepare.ballot));
             found.is_live = found.version.content.is_some();
         }
-        keys.round.finish(keys.held.add(&found.version, handle.now().wall).map_err(Halt::TooLarge));
+        let fits =
+            if is_counted { Ok(()) } else { keys.held.add(&found.version, handle.now().wall) };
+        keys.round.finish(fits.map_err(Halt::TooLarge));
     }
 
     /// Tells the attempt what a key holds that has been prepared again.
@@ -456,6 +473,22 @@ impl Column for Turns {
             Step::Idle | Step::Locking => {}
         }
         if keys.all[place].writing.is_some() { Decision::Pending } else { Decision::Keep }
+    }
+
+    /// It waits for the key again. Its intents on the others would keep the rival that has taken this one from ending.
+    fn lose_turn(self: Rc<Self>, id: Id) {
+        let keys = &mut *self.keys_mut();
+        let place = keys.place(&id);
+        let key = &mut keys.all[place];
+        match &mut key.step {
+            Step::Idle if keys.is_gathering => {
+                key.is_counted = true;
+                keys.round.add();
+                self.prepare(key, Keeping::Always);
+            }
+            Step::Passing { has_newer_offer, .. } => *has_newer_offer = true,
+            _ => {}
+        }
     }
 
     fn end(self: Rc<Self>, id: Id, ended: Ended) {
