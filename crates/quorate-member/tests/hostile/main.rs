@@ -29,6 +29,7 @@ mod group;
 mod holds;
 mod hurries;
 mod incarnations;
+mod joint_turns;
 mod lapses;
 mod last_votes;
 mod late;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use quorate_engine::client::{Client, Event, Failure, Operation, Output, Success, Token};
+use quorate_engine::composite::Executor;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -57,6 +58,8 @@ type Tamper = Box<dyn FnMut(usize, &mut Vec<Reply>)>;
 pub struct Wired {
     pub group: Group,
     pub client: Client<Plain>,
+    /// Runs transactions on the client, if a test has any.
+    pub executor: Option<Executor>,
     pub callers: Vec<Caller>,
     /// Each way.
     pub delay: Micros,
@@ -97,6 +100,7 @@ impl Wired {
         let callers = (0..4).map(|member| holder.connect(&mut group, member)).collect();
         let mut this = Self {
             client: client_of(&group, holder, 0),
+            executor: None,
             group,
             callers,
             delay,
@@ -157,7 +161,15 @@ impl Wired {
     pub fn run(&mut self, time: Micros) {
         for _ in 0..time.div_ceil(STEP) {
             let (now, mut outputs) = (self.group.clock(), Vec::new());
-            self.client.poll(now, &mut outputs);
+            if let Self { client, executor: Some(executor), .. } = self {
+                executor
+                    .run(now, |token, id, it, by| client.submit_patiently(now, token, id, it, by));
+                executor.woken(|id| client.wake(id));
+                client.poll_with(now, &mut outputs, executor);
+                executor.sift(&mut outputs, |_| {});
+            } else {
+                self.client.poll(now, &mut outputs);
+            }
             for output in outputs {
                 match output {
                     Output::Send(_, Request::Hello { .. }) => {}
