@@ -410,7 +410,7 @@ impl Executor {
                 }
                 Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
                 Output::Rival(id) => {
-                    self.handle.with(|it| it.rivals.report(*id));
+                    self.handle.with(|it| it.rivals.report(*id, self.handle.now().steady));
                     return false;
                 }
                 // Restored servers answer before any era says so, but only on new sessions.

@@ -16,6 +16,7 @@ mod reads;
 #[path = "../../../quorate-lab/src/sim/bank/registers.rs"]
 #[allow(dead_code, reason = "the simulator uses the rest")]
 mod registers;
+mod rivals;
 mod rounds;
 mod upgrade;
 mod waves;

@@ -380,6 +380,9 @@ impl World {
         let executor = client.and_then(Option::as_mut).unwrap_or(&mut self.putter);
         let progress = self.registers.step(&mut running, now, times, executor);
         let is_blocked = matches!(progress, Progress::Blocked(_));
+        if running.is_behind_rival(&progress) {
+            self.deliver(running.writer as usize, vec![Output::Rival(running.id)]);
+        }
         match progress {
             Progress::Ended(result) => {
                 self.deliver(running.writer as usize, vec![Output::Done(token, *result)])

@@ -37,6 +37,8 @@ use quorate_protocol::time::{Micros, Now};
 enum Halt {
     /// Another write got in its way.
     Conflict,
+    /// A rival has one of a member's keys, and the others do not wait for that.
+    Blocked,
     /// A caller has given up a transaction whose writes it holds.
     GivenUp,
     /// This key failed validation.
@@ -88,7 +90,7 @@ struct Owner {
     handle: Handle,
     began: Now,
     turns: Rc<Turns>,
-    /// The keys that the scheduler keeps for it.
+    /// The keys that the scheduler keeps for it, in order.
     taken: SmallVec<[Id; 8]>,
     groups: SmallVec<[GroupId; 8]>,
     /// How long a group may answer nothing before it counts as stalled.
@@ -126,10 +128,12 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
         SmallVec::<[_; 8]>::from_iter(owner.groups.iter().map(|&group| (group, Need::Writes)));
     let taken = std::mem::take(&mut owner.taken);
     // The next attempt on a hot key tidies it, by replacing the intent with its own.
-    let has_passed_on = matches!(result, Ok(Some(_))) && taken.is_empty();
+    let is_passed_on = |key: &&Key| {
+        matches!(result, Ok(Some(_))) && key.locks && taken.binary_search(&key.id).is_err()
+    };
     let heirs = handle.with(|it| {
         let keys = owner.keys();
-        let passed_on = keys.iter().filter(|key| has_passed_on && key.locks);
+        let passed_on = keys.iter().filter(is_passed_on);
         passed_on.filter_map(|key| Some((key.id, it.scheduler.heir(&key.id)?))).collect()
     });
     let keys = owner.keys().all.len();
@@ -145,7 +149,7 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     // Beside rivals the next attempt waits for the tidying. It must prepare all of its keys at one ballot, or they
     // would wait for each other's turns.
     let goes_on = pin!(async {
-        if result.is_err() || has_rivals(&handle) {
+        if result.is_err() || taken.iter().any(|key| has_rivals(&handle, key)) {
             groups::until_silent(&handle, &needs, longest_silence).await;
         }
     });
@@ -161,8 +165,8 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     clean_up.await;
 }
 
-fn has_rivals(handle: &Handle) -> bool {
-    handle.with(|it| handle.now().steady < it.rivals_until)
+fn has_rivals(handle: &Handle, key: &Id) -> bool {
+    handle.with(|it| it.rivals.are_expected(key, handle.now().steady))
 }
 
 impl Drop for Owner {
@@ -185,11 +189,13 @@ impl Owner {
             wants_certificates: members.iter().any(|member| member.terms.wants_certificates),
         };
         let (groups, retries, deadlines, shortages, cleanup) = Default::default();
+        let turns = Turns::new(handle, (terms, held), members.iter().flat_map(|it| &it.claims));
+        let taken = turns.keys().iter().filter(|key| key.locks).map(|key| key.id).collect();
         let mut owner = Self {
             handle: handle.clone(),
             began: handle.now(),
-            turns: Turns::new(handle, (terms, held), members.iter().flat_map(|it| &it.claims)),
-            taken: members.iter().flat_map(Member::locked).collect(),
+            turns,
+            taken,
             groups,
             longest_silence: handle.with(|it| it.pace.longest_silence(left)),
             members: members.into_iter().map(|member| (member, Part::Reads)).collect(),

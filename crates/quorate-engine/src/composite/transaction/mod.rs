@@ -84,8 +84,6 @@ pub(super) struct Transactions {
     groups: Groups,
     pace: Pace,
     waits: Waits,
-    /// Until when it expects other clients to write its attempts' keys.
-    rivals_until: Micros,
     pub(super) rivals: Rivals,
     sightings: Sightings,
     /// The era that the last restore or salvage began.
@@ -111,8 +109,7 @@ impl Transactions {
             groups: Groups::default(),
             pace: Pace { least_patience: patience, round: 0 },
             waits: Waits::default(),
-            rivals_until: 0,
-            rivals: Rivals::default(),
+            rivals: Rivals::new(seed),
             sightings: Sightings::new(),
             recovered: Era(0),
             copies_forgotten: 0,

@@ -116,6 +116,8 @@ pub(super) struct Seniority {
     pub(super) failures: u32,
     pub(super) aborts: u32,
     pub(super) overdue: u32,
+    /// How many attempts have gone on without it, since a rival had one of its keys.
+    pub(super) yields: u32,
     /// Whether its function has been too slow for an attempt.
     pub(super) is_slow: bool,
 }
@@ -390,6 +392,11 @@ impl Scheduler {
     /// Notes the end of an attempt, which has released its keys.
     pub(super) fn end(&mut self, handle: &Handle, retries: Retries) {
         self.running -= 1;
+        self.take_back(handle, retries);
+    }
+
+    /// Takes back the members that an attempt has left.
+    pub(super) fn take_back(&mut self, handle: &Handle, retries: Retries) {
         self.has_moved |= !retries.is_empty();
         retries.last.into_iter().for_each(|member| self.enqueue(member));
         let first = retries.first.len();

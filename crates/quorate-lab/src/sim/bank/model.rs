@@ -332,7 +332,11 @@ impl Model {
         }
         self.registers.shows_undecided = self.env.chance(0.5);
         let executor = &mut self.clients[waiter.0].0;
-        let next = match self.registers.step(operation, now, has_times.then_some(times), executor) {
+        let progress = self.registers.step(operation, now, has_times.then_some(times), executor);
+        if operation.is_behind_rival(&progress) {
+            executor.sift(&mut vec![Output::Rival(id)], |_| {});
+        }
+        let next = match progress {
             Progress::Ended(result) => Event::End(*waiter, result),
             Progress::Moved => Event::Step(running),
             Progress::Blocked(until) => {

@@ -126,6 +126,11 @@ impl Running {
         if let Operation::Clock(since) = self.operation { Some(since) } else { None }
     }
 
+    /// Whether the step that came to this has left it waiting for another client's turn.
+    pub fn is_behind_rival(&self, progress: &Progress) -> bool {
+        matches!((&self.stage, progress), (Stage::Preparing, Progress::Blocked(_)))
+    }
+
     fn ticket(&self) -> (Writer, u64) {
         (self.writer, self.number)
     }
@@ -359,7 +364,9 @@ impl Registers {
                 }
                 // The next in line has one turn in which to ask.
                 let until = register.turn_until + if register.line[0] == ticket { 0 } else { turn };
-                if now.steady < until {
+                if now.steady < until && host.is_left(running.token) {
+                    return Err(Cause::Locked);
+                } else if now.steady < until {
                     return Ok(Err(Progress::Blocked(until)));
                 }
                 register.line.retain(|other| *other != ticket);

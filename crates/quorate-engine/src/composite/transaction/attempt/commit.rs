@@ -61,10 +61,8 @@ impl Owner {
             result = self.validate(attempt).await;
         }
         self.turns.leave_all();
-        if result.is_ok() && !has_rivals(&self.handle) {
-            // The next attempt's first round then goes beside this one's last.
-            let (handle, taken) = (&self.handle, std::mem::take(&mut self.taken));
-            handle.with(|it| it.scheduler.release(handle, &taken, |key| attempt.has_locked(key)));
+        if result.is_ok() {
+            self.pass_on(attempt);
         }
         let result = match result {
             Ok(()) => self.decide(id, attempt).await,
@@ -86,6 +84,21 @@ impl Owner {
             _ => {}
         });
         result
+    }
+
+    /// Lets the next attempt's first round go beside this one's last. A key that has rivals stays until it is tidied.
+    fn pass_on(&mut self, attempt: &Attempt) {
+        let (handle, retries) = (&self.handle, std::mem::take(&mut self.retries));
+        let mut freed = std::mem::take(&mut self.taken);
+        freed.retain(|key| {
+            let stays = has_rivals(handle, key) && attempt.locks(*key);
+            self.taken.extend(stays.then_some(*key));
+            !stays
+        });
+        handle.with(|it| {
+            it.scheduler.release(handle, &freed, |key| attempt.has_locked(key));
+            it.scheduler.take_back(handle, retries);
+        });
     }
 
     /// Asks for the consent that its members need, and ends once all have answered.

@@ -1,8 +1,11 @@
 //! An attempt's first round: it saves its entry, prepares the keys that it may lock, and gets the others.
 
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::pin::pin;
+use std::task::Poll;
 
+use futures_util::FutureExt;
 use futures_util::future::try_join;
 
 use super::found::Found;
@@ -45,7 +48,11 @@ impl Owner {
                     }
                 }
             };
-            self.unless_stalled(pin!(try_join(open, found))).await
+            self.unless_stalled(pin!(try_join(
+                open,
+                self.past_rivals(pin!(found), || id.get().is_some())
+            )))
+            .await
         };
         self.cleanup = id.get().map(|id| Cleanup::by_owner(id, &[], false));
         let (opened, ()) = gathered?;
@@ -57,6 +64,27 @@ impl Owner {
         }
         self.turns.keys_mut().is_gathering = false;
         Ok(opened)
+    }
+
+    /// Waits for its keys to be `found`. Once its entry `is_open`, it may go on without some.
+    async fn past_rivals(
+        &self,
+        mut found: impl Future<Output = Result<(), Halt>> + Unpin,
+        is_open: impl Fn() -> bool,
+    ) -> Result<(), Halt> {
+        let mut next_look = None;
+        poll_fn(|context| {
+            let found = found.poll_unpin(context);
+            if found.is_ready() || !self.turns.terms.is_merged || !is_open() {
+                return found;
+            } else if self.go_past_rivals() {
+                return Poll::Ready(Ok(()));
+            }
+            // Word of a rival wakes no task.
+            let time = self.handle.now().steady + 1 + self.handle.with(|it| it.pace.round) / 8;
+            next_look.insert(self.handle.sleep_until(time)).poll_unpin(context).map(Ok)
+        })
+        .await
     }
 
     /// Present if it must learn its values' sizes from a few. Many small members go at once, as they would by

@@ -99,6 +99,11 @@ impl Key {
         self.change.is_none() && is_decided && !self.found().has_expired()
     }
 
+    /// Whether the attempt has yet to learn what it holds.
+    pub(super) fn is_sought(&self) -> bool {
+        !matches!(self.step, Step::Idle) || self.found.is_none() && self.fault.is_none()
+    }
+
     /// Whether it has its turn, if it has been prepared.
     pub(super) fn has_turn(&self) -> Option<bool> {
         self.found.as_ref()?.prepare.as_ref().map(|_| self.writing.is_some())
@@ -146,6 +151,15 @@ impl Keys {
 
     pub(super) fn iter(&self) -> std::slice::Iter<'_, Key> {
         self.all.iter()
+    }
+
+    /// Ends the search for a key, which has this `fault`.
+    pub(super) fn give_up(&mut self, handle: &Handle, id: &Id, fault: Halt) {
+        let key = &mut self[id];
+        (key.step, key.found, key.fault) = (Step::Idle, None, Some(fault.into()));
+        key.leave(handle);
+        self.reads.retain(|read| read != id);
+        self.round.finish(Ok(()));
     }
 
     /// Lets go of the keys whose places are not `claimed`. Most are those of a run that will be repeated in the next
@@ -331,7 +345,7 @@ impl Turns {
         }
         let Some(is_rivals) = is_locked_by_rival else { return self.take_in(keys, place, Ok(())) };
         if is_rivals {
-            self.note_rival();
+            self.note_rival(key.id);
         }
         key.step = Step::Passing { keeping, has_newer_offer: false };
         keys.reads.push(key.id);
@@ -396,7 +410,7 @@ impl Turns {
         if body == *first {
             body = plain;
         } else {
-            self.note_rival();
+            self.note_rival(key.id);
         }
         let ballot = turn.parent.ballot;
         self.handle.with(|it| attempt.prepared_again(key.id, ballot, &body, &it.statuses.copies));
@@ -427,13 +441,9 @@ impl Turns {
         )))
     }
 
-    /// Notes that another client writes one of the keys. One that only passes by is soon forgotten.
-    fn note_rival(&self) {
-        let now = self.handle.now().steady;
-        self.handle.with(|it| {
-            it.rivals_until =
-                (it.rivals_until.max(now) + 3 * it.pace.round).min(now + 4 * self.terms.patience);
-        });
+    fn note_rival(&self, key: Id) {
+        let (now, longest) = (self.handle.now().steady, 4 * self.terms.patience);
+        self.handle.with(|it| it.rivals.note(key, now, (3 * it.pace.round, longest)));
     }
 }
 

@@ -17,6 +17,8 @@ use quorate_protocol::register;
 
 /// After this many failures, a transaction also locks the keys that it only reads.
 const OPTIMISTIC_ATTEMPTS: u32 = 2;
+/// So many attempts may go on without a member whose key a rival has. The next waits for it.
+const MOST_YIELDS: u32 = 4;
 
 impl Owner {
     /// Returns whether any member had a fault.
@@ -73,6 +75,31 @@ impl Owner {
             Either::Left((result, _)) => result,
             Either::Right((halt, _)) => Err(halt),
         }
+    }
+
+    /// Gives a fault to the keys that the attempt still waits for, if rivals have them all and the members that claim
+    /// them are the lesser part. So a busy key does not wait for the cold key of one of its many members.
+    pub(super) fn go_past_rivals(&self) -> bool {
+        let keys = &mut *self.turns.keys_mut();
+        let blocked = Vec::from_iter(keys.iter().filter(|key| key.is_sought()).map(|key| key.id));
+        // It may be the tidying before its own prepare that has met the rival.
+        let since = self.began.steady.saturating_sub(3 * self.handle.with(|it| it.pace.round));
+        let has_rival = |id| self.handle.with(|it| it.rivals.has_met(id, since));
+        if !blocked.iter().all(has_rival) {
+            return false;
+        }
+        let (mut leaving, mut staying) = (0, 0);
+        for (member, _) in &self.members {
+            match member.claims.iter().any(|claim| blocked.binary_search(&claim.id).is_ok()) {
+                true if member.seniority.yields >= MOST_YIELDS => return false,
+                true => leaving += member.claims.len(),
+                false => staying += member.claims.len(),
+            }
+        }
+        if leaving <= staying {
+            blocked.iter().for_each(|id| keys.give_up(&self.handle, id, Halt::Blocked));
+        }
+        leaving <= staying
     }
 
     /// Ends once one of the attempt's groups does not answer and others wait for its other keys, or once
@@ -168,6 +195,10 @@ impl Owner {
                     true => self.handle.spawn(await_group(self.handle.clone(), member, group)),
                     false => self.defer(member, true),
                 };
+            }
+            Halt::Blocked => {
+                member.seniority.yields += 1;
+                return self.defer(member, true);
             }
             // It goes behind the others, since its own key may fail every attempt.
             Halt::Expiring => return self.defer(member, false),

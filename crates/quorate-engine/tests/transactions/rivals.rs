@@ -1,0 +1,75 @@
+//! A busy key does not wait for the cold key of one of its members.
+
+use futures_util::FutureExt;
+use quorate_engine::composite::PATIENCE;
+use quorate_engine::envelope::Content;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use crate::world::{Ask, World, declare};
+
+#[test]
+fn a_member_whose_key_a_rival_has_holds_up_no_other() {
+    // The rival has the key's turn, or has locked it.
+    for held in [Ask::Lock, Ask::Commit] {
+        let mut world = World::new();
+        let (home, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+        world.wait(world.set(&home, "shop", (1, None))).unwrap();
+        let mut record = None;
+        world.hold(move |key, ask| ask == held && *record.get_or_insert(key) == key);
+        let slow = world.set(&rival, "payer0", (2, None));
+        world.pass(10 * MILLISECOND);
+        let pay = |payer| world.set(&home, &format!("shop payer{payer}"), (3, None));
+        let (mut calls, began) = (Vec::from_iter((0..10).map(pay)), world.time);
+        calls.drain(1..).for_each(|call| _ = world.wait(call).unwrap());
+        assert!(world.time - began <= 5 * MILLISECOND, "{held:?}: {}", world.time - began);
+        world.heal();
+        world.wait(slow).unwrap();
+        world.wait(calls.remove(0)).unwrap();
+        world.pass(SECOND);
+        assert_eq!(world.stored("payer0"), Some(Content::string(vec![3])));
+    }
+}
+
+#[test]
+fn a_member_whose_key_always_has_a_rival_commits() {
+    let mut world = World::new();
+    let (home, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    let (mut call, mut has_ended) = (None, false);
+    for round in 0..200 {
+        drop(world.set(&rival, "supplier", (1, None)));
+        (0..3).for_each(|it| drop(world.set(&home, &format!("shop p{round}/{it}"), (2, None))));
+        if round == 20 {
+            call = Some(world.set(&home, "shop supplier", (3, None)));
+        }
+        world.pass(MILLISECOND);
+        has_ended |= call.as_mut().and_then(|it| it.now_or_never()).is_some_and(|it| it.is_ok());
+        call.take_if(|_| has_ended);
+    }
+    assert!(has_ended);
+}
+
+/// Each of four homes has a merchant, and all draw on 5,000 payers, 2,000 times a second. A round takes 40 ms.
+#[test]
+fn homes_that_share_their_payers_keep_up() {
+    let mut world = World::new();
+    world.round_trip = 40 * MILLISECOND;
+    let homes = [(); 4].map(|()| world.client(true, PATIENCE));
+    let (mut calls, mut waits, mut payer) = (Vec::new(), Vec::new(), 1_u64);
+    for round in 0..200 {
+        for payment in (0..80).filter(|_| round < 150) {
+            payer = payer.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let keys = declare(&format!("shop{} p{}", payment % 4, (payer >> 33) % 5000));
+            let pay = |all: &mut [_]| all.fill(Some(Content::string(vec![1])));
+            let call = homes[payment % 4].transact_declared(world.deadline(), keys, pay);
+            calls.push((world.time, call));
+        }
+        world.pass(world.round_trip);
+        calls.retain_mut(|(began, call)| {
+            let wait = |ended: Result<_, _>| ended.map_or(u64::MAX, |_| world.time - *began);
+            call.now_or_never().map(|ended| waits.push(wait(ended) / world.round_trip)).is_none()
+        });
+    }
+    waits.sort_unstable();
+    let rounds = [50, 90, 99, 100].map(|share| waits[(waits.len() - 1) * share / 100]);
+    assert!(calls.is_empty() && rounds[1] <= 7 && rounds[3] < 30, "{rounds:?}");
+}

@@ -1,0 +1,3 @@
+# Attempts as columns
+
+## Members that meet a rival
