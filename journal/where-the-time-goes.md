@@ -71,4 +71,16 @@ The question was whether pacing, gathered commits and the homes' shares, which w
 
 ## After hot updates left transactions: 0daaf3d8
 
-The question is whether a hot key's update, now one plain write at its home, ends the failures of the skewed peak, and what gives way next. The set of machines is the same as above.
+The question is whether a hot key's update, now one plain write at its home, ends the failures of the skewed peak, and what gives way next. The set of machines is the same as above. These were slower again, and their hosts took more, so only the rows of this table compare.
+
+| Phase | It took | The limit | Servers' time | Gateway machines' time | Why the last were last |
+|---|---|---|---|---|---|
+| Write 20 million keys | 72/77/84 s | 5 s, or 18 s with the tunnels | 21, 32, 2, 12, 31 | 11, 16, 0, 17, 56 | A slower machine, which lost 38% |
+| A quarter of the peak | Get: p50 23 ms, p99 119. Put: 48, 173, and to hot keys 67, 200. Payment: 139, 614. 21 errors. 27 cores | 2.5, 5 and 7.5 ms. 2.5 cores | 9, 28, 2, 20, 39 | 12, 26, 0, 24, 36 | A get's p99 was 82/147/181 ms. Not traced |
+| The peak's calls alone, at Zipf 0.99 | Get: p50 23/34/293 ms. Put: 52, and to hot keys 86. No call timed out, and 0.9% were never sent. 37 cores | 2.5 and 5 ms. 9.6 cores | 11, 28, 2, 19, 39 | 17, 35, 0, 16, 31 | A slower machine, which lost 33% |
+| The peak's payments alone | p50 112 ms, p99 1,278, and to hot merchants p50 281. **1.7% failed.** 17 cores | 7.5 ms. 0.3 cores | 7, 23, 3, 16, 52 | 6, 15, 0, 12, 65 | Waiting for others: every error was a deadline at a contended key, and no client thread ran for over 54% of the time |
+| The peak, twice over | Get: p50 36/61 and 22/124 ms, and the last machine failed. 3 to 4% of the calls were never sent. **48% and 43% of the payments failed.** 39 cores | 2.5 ms. 9.9 cores | 11, 29, 2, 18, 39 | 19, 35, 0, 18, 27 | Calls: one gateway machine that lost 55%, and then another that lost 63%. Payments: waiting for others, on every machine alike |
+| Twice the peak | 416,000 calls and 1,280 payments a second were served | | 13, 30, 2, 13, 41 | 26, 48, 0, 10, 16 | The gateway machines' cores |
+
+A hot put now takes 1.4 to 2 times a cold one, where it took three. So the bottleneck moved to **payments that share a payer**. An attempt merges many payments, and all of them waited if one payer's key was in another home's attempt.
+That lengthens each attempt, which puts more payers in flight and makes the next meeting likelier. It runs away once a round takes about 40 ms.
