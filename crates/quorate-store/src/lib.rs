@@ -300,6 +300,10 @@ impl WriteStore for Reader {
         self.watch(self.source.try_write(key))
     }
 
+    fn try_rank(&self, key: &Key) -> Result<Poll<Option<Rank>>, Damaged> {
+        self.watch(self.source.try_rank(key))
+    }
+
     fn read_ahead(&self, keys: &[Key], bytes: u64) -> Vec<Option<SignedWrite>> {
         self.source.read_ahead(keys, bytes)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::api::Settings;
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::table::{Table, prefetch, table};
 use quorate_protocol::time::Micros;
 
@@ -27,6 +27,8 @@ struct Item {
     /// How many lookups have left it unsettled.
     tries: u32,
     hinters: Hinters,
+    /// The top that a listing has named, until the key's first lookup ends.
+    listed: Option<Fingerprint>,
 }
 
 /// A key stays from its first hint until it is [done](Agenda::done), and is in one lookup at a time.
@@ -99,6 +101,20 @@ impl Agenda {
     /// The same for a key for which this member has a hint.
     pub(super) fn add_hinted(&mut self, id: Id, at: Option<Micros>, member: usize) {
         self.add_with(id, at, Hinters(Hinters::bit(member)));
+    }
+
+    /// Adds a key that a listing has named, unless it has been added before. Returns whether its first lookup is still
+    /// to end, and is for a listing.
+    pub(super) fn add_listed(&mut self, id: Id, top: Fingerprint) -> bool {
+        let new = || {
+            self.fresh.push_back(id);
+            Item { listed: Some(top), ..Item::default() }
+        };
+        self.items.entry(id).or_insert_with(new).listed.is_some()
+    }
+
+    pub(super) fn listed(&self, id: &Id) -> Option<Fingerprint> {
+        self.items.get(id)?.listed
     }
 
     fn add_with(&mut self, id: Id, at: Option<Micros>, hinters: Hinters) {
@@ -181,7 +197,8 @@ impl Agenda {
     /// The second try follows at once, since the first had no exact ballots. Later ones fall on round times, so
     /// that keys share their lookups.
     pub(super) fn retry(&mut self, now: Micros, settings: &Settings, id: Id, is_urgent: bool) {
-        let tries = &mut self.items.get_mut(&id).expect("the key was taken").tries;
+        let Item { tries, listed, .. } = self.items.get_mut(&id).expect("the key was taken");
+        *listed = None;
         let pause = settings.patience * ((1 << (*tries).min(20)) - 1);
         *tries = tries.saturating_add(1);
         let longest = if is_urgent { 2 * settings.lateness } else { settings.longest_pause };

@@ -19,7 +19,6 @@ use quorate_protocol::formats::pass::{
     Body, Entries, MAX_ASKED, MAX_IN_FLIGHT, MAX_NAMESPACES, MAX_PAGE, MAX_REPORTS, Page, RUN,
     Receipt, Reply, Report, Request, Stance, Wanted, run_digest,
 };
-use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::{NodeId, SlotSet, slot};
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
@@ -295,7 +294,12 @@ impl Feeder {
         };
         let mut effort = step.elapsed(cx);
         if let Poll::Ready(Ok((reports, body))) = &served {
-            let bytes = borsh::object_length(body).unwrap_or(0) as u64;
+            // What writes share is sent once, and still takes time for each.
+            let bytes = match body {
+                Body::Writes(writes) => borsh::object_length(writes),
+                other => borsh::object_length(other),
+            };
+            let bytes = bytes.unwrap_or(0) as u64;
             let keys = reports.len() as u64 + keys_in(request, body, bytes) + feed.take_passed(cx);
             self.pace.charge(cx.now, follower, keys);
             effort += bytes / SENT_PER_MICRO;
@@ -480,9 +484,8 @@ impl Feed {
                     return Poll::Pending;
                 }
                 let read =
-                    is_unlisted(id).then(|| Damaged::tolerate(store.try_write(&books.key(*id))));
-                let write = ready!(read.transpose()?.flatten().unwrap_or(Poll::Ready(None)));
-                let rank = write.map(|it| HashedWrite::new(books.key(*id), it.write).rank());
+                    is_unlisted(id).then(|| Damaged::tolerate(store.try_rank(&books.key(*id))));
+                let rank = ready!(read.transpose()?.flatten().unwrap_or(Poll::Ready(None)));
                 self.answers.push(rank.unwrap_or(Rank::ABSENT));
             }
         }

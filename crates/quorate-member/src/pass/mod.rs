@@ -428,8 +428,7 @@ impl Passes {
         self.view.end_wait();
         self.namespaces.for_each(|pass| pass.books_mut().begin_merge(condition));
         self.end_sessions();
-        let members = Vec::from_iter(self.view.nodes());
-        self.namespaces.for_each(|pass| pass.start_over(&self.view, &members));
+        self.namespaces.for_each(|pass| pass.reincarnate(&self.view));
     }
 
     /// Whether every namespace has merged, or would have but for a provisional incarnation or a first copy.

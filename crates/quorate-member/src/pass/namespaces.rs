@@ -35,9 +35,13 @@ impl Timers {
 
     /// Sets the time unless it is earlier already.
     fn advance(&mut self, namespace: Namespace, at: Micros) {
-        if at < self.by_name.get(&namespace).copied().unwrap_or(Micros::MAX) {
+        if at < self.get(&namespace) {
             self.set(namespace, at);
         }
+    }
+
+    fn get(&self, namespace: &Namespace) -> Micros {
+        self.by_name.get(namespace).copied().unwrap_or(Micros::MAX)
     }
 
     fn next(&self) -> Micros {
@@ -54,6 +58,8 @@ impl Timers {
 struct Sessions {
     /// When each is due a listing.
     unlisted: Timers,
+    /// When each that it does not follow comes to need this peer.
+    needed: Timers,
     /// The hints in each that has any, and their sum.
     hints: BTreeMap<Namespace, usize>,
     all_hints: usize,
@@ -61,9 +67,37 @@ struct Sessions {
     congested: BTreeSet<Namespace>,
 }
 
+/// How it stands in one namespace.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Standing {
+    listing_due: Option<Micros>,
+    needed_at: Option<Micros>,
+    hints: usize,
+    is_congested: bool,
+}
+
+impl Standing {
+    fn of(pass: &Pass, view: &View, member: usize, follows_quorum: bool) -> Self {
+        let (session, listing_due) = (pass.session(member), pass.listing_due(view, member));
+        // A replay costs next to nothing.
+        let may_replay = listing_due.is_some() && session.next_receipt().is_some();
+        let needed_at = (!session.is_following()).then(|| {
+            match follows_quorum && session.was_followed && !may_replay {
+                true => pass.spare_until(view, member),
+                false => 0,
+            }
+        });
+        let hints = session.hints.len();
+        let is_congested = session.is_listing() && hints > view.settings.hints / 2;
+        Self { listing_due, needed_at, hints, is_congested }
+    }
+}
+
 impl Sessions {
-    fn set(&mut self, namespace: Namespace, due: Option<Micros>, hints: usize, is_congested: bool) {
-        self.unlisted.set(namespace, due.unwrap_or(Micros::MAX));
+    fn set(&mut self, namespace: Namespace, standing: Standing) {
+        let Standing { listing_due, needed_at, hints, is_congested } = standing;
+        self.unlisted.set(namespace, listing_due.unwrap_or(Micros::MAX));
+        self.needed.set(namespace, needed_at.unwrap_or(Micros::MAX));
         let old = if hints == 0 {
             self.hints.remove(&namespace)
         } else {
@@ -94,7 +128,7 @@ pub(super) struct Namespaces {
     /// By member.
     peers: BTreeMap<usize, Sessions>,
     /// What those were last told of each namespace. Most polls change none of it.
-    indexed: BTreeMap<Namespace, Vec<(Option<Micros>, usize, bool)>>,
+    indexed: BTreeMap<Namespace, Vec<Standing>>,
     /// Those that have fresh keys for a lookup that can begin.
     fresh: BTreeSet<Namespace>,
     /// The last to have had a lookup.
@@ -157,7 +191,7 @@ impl Namespaces {
         for timers in [&mut self.polls, &mut self.commits, &mut self.lookups] {
             timers.set(*namespace, Micros::MAX);
         }
-        self.peers.values_mut().for_each(|sessions| sessions.set(*namespace, None, 0, false));
+        self.peers.values_mut().for_each(|sessions| sessions.set(*namespace, Standing::default()));
     }
 
     /// Polls those that are due. Returns the ones whose reports have changed.
@@ -190,12 +224,11 @@ impl Namespaces {
             set_member(&mut self.fresh, namespace, lookup.is_some() && pass.has_fresh_keys());
             let indexed = self.indexed.entry(namespace).or_default();
             indexed.resize(indexed.len().max(cx.view.size()), Default::default());
+            let follows_quorum = pass.follows_quorum(cx.view);
             for (member, indexed) in indexed.iter_mut().enumerate().take(cx.view.size()) {
-                let (due, session) = (pass.listing_due(cx.view, member), pass.session(member));
-                let hints = session.hints.len();
-                let is_congested = session.is_listing() && hints > cx.view.settings.hints / 2;
-                if std::mem::replace(indexed, (due, hints, is_congested)) != *indexed {
-                    self.peers.entry(member).or_default().set(namespace, due, hints, is_congested);
+                let standing = Standing::of(pass, cx.view, member, follows_quorum);
+                if std::mem::replace(indexed, standing) != standing {
+                    self.peers.entry(member).or_default().set(namespace, standing);
                 }
             }
         }
@@ -239,10 +272,18 @@ impl Namespaces {
         !self.fresh.is_empty()
     }
 
-    /// The namespaces that are due a listing by this member.
-    pub(super) fn unlisted(&self, now: Micros, view: &View, member: usize) -> Vec<Namespace> {
-        let due = self.peers.get(&member).into_iter().flat_map(|it| it.unlisted.due(now));
-        due.filter(|it| self.passes[it].listing_due(view, member).is_some()).collect()
+    /// The namespaces that are due a listing by this member, and [need it](Pass::spare_until) by some time.
+    pub(super) fn unlisted(&self, cx: Context, member: usize, needed_by: Micros) -> Vec<Namespace> {
+        let Some(Sessions { unlisted, needed, .. }) = self.peers.get(&member) else {
+            return Vec::new();
+        };
+        let due = unlisted.due(cx.now).filter(|it| needed.get(it) <= needed_by);
+        due.filter(|it| self.passes[it].listing_due(cx.view, member).is_some()).collect()
+    }
+
+    /// When any comes to need it, of those that have yet to list it.
+    pub(super) fn needed_at(&self, member: usize) -> Micros {
+        self.peers.get(&member).map_or(Micros::MAX, |it| it.needed.next())
     }
 
     /// The hints against this member, and the namespaces that it has yet to list.
@@ -254,11 +295,19 @@ impl Namespaces {
         self.peers.get(&member).is_some_and(|sessions| !sessions.congested.is_empty())
     }
 
+    /// The hints against this member in all namespaces.
+    pub(super) fn hints(&self, member: usize) -> usize {
+        self.peers.get(&member).map_or(0, |sessions| sessions.all_hints)
+    }
+
     /// How many hints against this member one namespace may hold now. Once they hold too many in all, each
     /// keeps its share.
     pub(super) fn most_hints(&self, view: &View, member: usize) -> usize {
         let (each, in_all) = (view.settings.hints, 4 * view.settings.hints);
-        let held = self.peers.get(&member).map_or(0, |sessions| sessions.all_hints);
-        if held < in_all { each } else { in_all.div_ceil(self.passes.len()).min(each) }
+        if self.hints(member) < in_all {
+            each
+        } else {
+            in_all.div_ceil(self.passes.len()).min(each)
+        }
     }
 }

@@ -18,8 +18,8 @@ struct Tallied {
     /// By member.
     accepted: Vec<Bitmap>,
     chosen: Bitmap,
-    /// The chosen writes that the replica has stored without accepting them.
-    stored: Bitmap,
+    /// Those that the replica has not accepted, and does not lack: it has stored them, or higher ones.
+    covered: Bitmap,
     /// Votes that its writer has sent. They are checked only once its receipts are late.
     spare: Option<Arc<BatchVotes>>,
     is_late: bool,
@@ -31,7 +31,7 @@ pub(super) struct News {
     pub(super) writes: Names,
     /// Those that the replica has not been told were chosen since it accepted them.
     pub(super) chosen: Bitmap,
-    /// Those that the member has accepted, and the replica has neither accepted nor stored.
+    /// Those that the member has accepted, and the replica may lack.
     pub(super) missed: Bitmap,
 }
 
@@ -70,7 +70,7 @@ impl Receipts {
                 writes: batch.names().clone(),
                 accepted: vec![Bitmap::EMPTY; view.size()],
                 chosen: Bitmap::EMPTY,
-                stored: Bitmap::EMPTY,
+                covered: Bitmap::EMPTY,
                 spare: None,
                 is_late: false,
             }
@@ -96,7 +96,7 @@ impl Receipts {
         let own = view.me().map_or(Bitmap::EMPTY, |me| batch.accepted[me]);
         let told = if view.me() == Some(member) { batch.chosen - bits } else { batch.chosen };
         batch.chosen = batch.chosen | chosen;
-        let (chosen, missed) = (batch.chosen - told, (bits & all) - own - batch.stored);
+        let (chosen, missed) = (batch.chosen - told, (bits & all) - own - batch.covered);
         let news = News { writes: batch.writes.clone(), chosen, missed };
         if own & batch.chosen == all {
             batch.spare = None;
@@ -105,8 +105,8 @@ impl Receipts {
         news
     }
 
-    pub(super) fn note_stored(&mut self, root: &Digest, stored: Bitmap) {
-        self.batches.entry(*root).and_modify(|batch| batch.stored = batch.stored | stored);
+    pub(super) fn note_covered(&mut self, root: &Digest, covered: Bitmap) {
+        self.batches.entry(*root).and_modify(|batch| batch.covered = batch.covered | covered);
     }
 
     /// Notes that these writes were chosen.
@@ -122,6 +122,7 @@ impl Receipts {
     pub(super) fn regroup(&mut self, view: &View) {
         for batch in self.batches.values_mut() {
             (batch.accepted, batch.is_late) = (vec![Bitmap::EMPTY; view.size()], true);
+            batch.covered = Bitmap::EMPTY;
         }
         let is_open = |it: &Tallied| it.chosen.len() < it.writes.len();
         let open = self.voted.drain(..).filter(|it| self.batches.get(&it.1).is_some_and(is_open));

@@ -15,10 +15,6 @@ use quorate_protocol::wire::Cursor;
 
 /// A voter slows a peer's listings after so many in a row have shed a hint, or so many full lookups were in vain.
 const WASTED_LISTINGS: usize = 32;
-/// A peer *churns* while more of its incarnations are remembered than this, which is as many as a rebuild takes.
-const CHURN: u64 = 4;
-/// One is forgotten in this many of the longest pauses.
-const CHURN_PAUSES: u64 = 8;
 const WASTED_LOOKUPS: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +50,8 @@ pub(super) struct Session {
     vain_hints: usize,
     /// How many listings in a row have shed a hint and brought no write.
     wasted_listings: usize,
+    /// Whether it has ever followed the peer while that voted.
+    pub(super) was_followed: bool,
 }
 
 /// What lasts for one incarnation of the peer. Its penalties go on to the next.
@@ -63,8 +61,8 @@ pub(super) struct Source {
     wasted_hints: usize,
     /// No listing of it begins before this, unless a merge needs one.
     pub(super) rests_until: Micros,
-    /// Its incarnations since the last tick, and when all earlier ones will have been forgotten.
-    churn: (u64, Micros),
+    /// The first tick in this incarnation since which it has needed a listing.
+    pub(super) unlisted_since: Option<Micros>,
     /// The highest watermark that it has shown.
     pub(super) claim: Ballot,
     pub(super) endorsement: Option<Signed<Endorsement>>,
@@ -94,19 +92,14 @@ impl Source {
         }
     }
 
-    pub(super) fn note_churn(&mut self, now: Micros, settings: &Settings) {
-        let ((new, forgotten_at), each) = (self.churn, CHURN_PAUSES * settings.longest_pause);
-        self.churn = (0, (forgotten_at.max(now) + new * each).min(now + 2 * CHURN * each));
-    }
-
-    /// Until when it is listed only if the watermark needs it. Each of its merges gives all its followers more to list.
-    pub(super) fn churns_until(&self, settings: &Settings) -> Micros {
-        self.churn.1.saturating_sub(CHURN * CHURN_PAUSES * settings.longest_pause)
+    pub(super) fn note_tick(&mut self, now: Micros) {
+        let since = self.unlisted_since.unwrap_or(now);
+        self.unlisted_since = (!self.session.is_following()).then_some(since);
     }
 
     /// The peer has a new incarnation. Its cursor names its process, and so ends only with that.
     pub(super) fn supersede(&mut self) {
-        self.churn.0 += 1;
+        self.unlisted_since = None;
         self.session.close();
         self.session.next_receipt = None;
         (self.claim, self.endorsement, self.evidence) = (Ballot::ZERO, None, Evidence::default());
@@ -119,7 +112,7 @@ impl Source {
             session,
             wasted_hints: 0,
             rests_until: 0,
-            churn: (0, 0),
+            unlisted_since: None,
             claim: Ballot::ZERO,
             endorsement: None,
             evidence,
@@ -143,6 +136,7 @@ impl Session {
             is_replaying: false,
             vain_hints: 0,
             wasted_listings: 0,
+            was_followed: false,
         }
     }
 
@@ -156,7 +150,7 @@ impl Session {
     /// Takes over the hints and the cursor of a session from before a merge began. Returns the hinted keys.
     pub(super) fn resume(&mut self, earlier: Self) -> Vec<Id> {
         (self.hints, self.cursor) = (earlier.hints, earlier.cursor);
-        self.next_receipt = earlier.next_receipt;
+        (self.next_receipt, self.was_followed) = (earlier.next_receipt, earlier.was_followed);
         self.hints.block_merge_again()
     }
 
@@ -253,6 +247,7 @@ impl Session {
             Some(stance) => (self.stage, self.listed) = (Stage::Following, Some(stance)),
             None => self.stage = Stage::Unlisted(retry_at),
         }
+        self.was_followed |= self.listed.is_some_and(|it| it.condition == Condition::Voting);
     }
 
     /// A later incarnation of some member has become known.

@@ -3,6 +3,9 @@
 //! A session keeps its order. Each request gets exactly one reply, and several may be in flight.
 
 mod runs;
+mod writes;
+
+use std::borrow::Borrow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -198,7 +201,14 @@ pub enum Body<W = SignedWrite, B = (PublicKey, Batch)> {
         #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<(NodeId, u32)>,
     ),
     /// The present tops of the first one or more keys, if they have readable ones.
-    Writes(#[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Option<W>>),
+    Writes(
+        #[borsh(
+            serialize_with = "writes::write",
+            deserialize_with = "writes::read",
+            bound(serialize = "W: Borrow<SignedWrite>", deserialize = "W: From<SignedWrite>")
+        )]
+        Vec<Option<W>>,
+    ),
     /// The first one or more batches with their signers, if they are still in memory.
     Batches(#[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Option<B>>),
 }
@@ -223,5 +233,9 @@ pub struct Reply<W = SignedWrite, B = (PublicKey, Batch)> {
     #[borsh(deserialize_with = "bounded::list::<MAX_REPORTS, _>")]
     pub reports: Vec<Report>,
     /// The rest.
+    #[borsh(bound(
+        serialize = "Body<W, B>: BorshSerialize",
+        deserialize = "Body<W, B>: BorshDeserialize"
+    ))]
     pub body: Body<W, B>,
 }

@@ -11,7 +11,7 @@ use super::{Damaged, Position};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::batch::{Held, SignedWrite};
 use crate::formats::bounds::{Bounds, Horizon, State};
-use crate::formats::write::Header;
+use crate::formats::write::{HashedWrite, Header};
 use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::time::Micros;
 
@@ -65,6 +65,12 @@ pub trait WriteStore {
 
     /// The key's top with its proof. It fails with [`Damaged::Record`] if that is unreadable.
     fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged>;
+
+    /// The exact rank of that top. It fails in the same way.
+    fn try_rank(&self, key: &Key) -> Result<Poll<Option<Rank>>, Damaged> {
+        let rank = |it: SignedWrite| HashedWrite::new(*key, it.write).rank();
+        Ok(self.try_write(key)?.map(|found| found.map(rank)))
+    }
 
     /// A hint that these keys' tops are about to be read. They are mostly in the feed's order.
     ///

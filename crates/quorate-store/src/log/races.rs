@@ -43,7 +43,7 @@ fn a_read_of_freed_space_is_no_damage() {
     let dir = tempfile::tempdir().unwrap();
     let (state, free) = store(&dir);
     let free = RefCell::new(Some(free));
-    let found = state.read(&key(0), |segment, location| {
+    let found = state.read(&key(0), |segment, location, _| {
         free.take().into_iter().for_each(|free| free());
         segment.record(&key(0), location)
     });

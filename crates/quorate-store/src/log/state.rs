@@ -244,17 +244,17 @@ impl State {
     pub fn read<T>(
         &self,
         key: &Key,
-        read: impl Fn(&Segment, Location) -> Result<T, Damaged>,
+        read: impl Fn(&Segment, Location, Fingerprint) -> Result<T, Damaged>,
     ) -> Result<Option<T>, Damaged> {
         loop {
             let segments = self.segments.read();
-            let (segment, location) = match self.find_in(&segments, key) {
+            let (segment, (fingerprint, location)) = match self.find_in(&segments, key) {
                 None => return Ok(None),
                 Some((Fingerprint::NO_ANSWER, _)) => return Err(Damaged::Record(*key)),
-                Some((_, location)) => (segments.at(location).clone(), location),
+                Some(found) => (segments.at(found.1).clone(), found),
             };
             drop(segments);
-            match read(&segment, location) {
+            match read(&segment, location, fingerprint) {
                 Ok(found) => return Ok(Some(found)),
                 Err(cause) => self.mark_unreadable(&segment, (key, location), cause)?,
             }
@@ -353,11 +353,11 @@ impl Storage for State {
     }
 
     fn write(&self, key: &Key) -> Result<Option<SignedWrite>, Damaged> {
-        self.read(key, |segment, location| segment.record(key, location))
+        self.read(key, |segment, location, _| segment.record(key, location))
     }
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
-        self.read(key, |segment, location| segment.try_value(key, location)).map(transpose)
+        self.read(key, |segment, location, _| segment.try_value(key, location)).map(transpose)
     }
 
     fn try_slots(

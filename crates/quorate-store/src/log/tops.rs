@@ -178,7 +178,14 @@ impl WriteStore for State {
     }
 
     fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged> {
-        self.read(key, |segment, location| segment.try_record(key, location)).map(transpose)
+        self.read(key, |segment, at, _| segment.try_record(key, at)).map(transpose)
+    }
+
+    fn try_rank(&self, key: &Key) -> Result<Poll<Option<Rank>>, Damaged> {
+        let rank = |segment: &Segment, at, fingerprint| {
+            Ok(segment.try_value(key, at)?.map(|it| Rank { ballot: it.header.ballot, fingerprint }))
+        };
+        self.read(key, rank).map(transpose)
     }
 
     fn read_ahead(&self, keys: &[Key], bytes: u64) -> Vec<Option<SignedWrite>> {

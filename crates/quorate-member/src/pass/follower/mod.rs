@@ -38,6 +38,8 @@ const SHARES: u32 = 3;
 const PENALTY: Micros = 10 * SECOND;
 /// How long a peer rests for each signature in its reports.
 const REST_PER_SIGNATURE: Micros = 100;
+/// The smallest part of the missed batches that one peer is asked for. A reply holds about as many full ones.
+const FEWEST_BATCHES: usize = 8;
 
 pub(super) struct Follower {
     peers: BTreeMap<NodeId, Peer>,
@@ -48,6 +50,8 @@ pub(super) struct Follower {
     unlanded: (usize, usize),
     /// When a peer that was idle at the last poll may have something to be asked.
     wake: Micros,
+    /// Until then, writers count as being at work.
+    busy_until: Micros,
     pub(super) pace: Pace,
 }
 
@@ -60,6 +64,7 @@ impl Follower {
             serial: 0,
             unlanded: (0, 0),
             wake: 0,
+            busy_until: 0,
             pace: Pace::new(settings.repair_percent.saturating_mul(SHARES), settings.least_ration),
         }
     }
@@ -219,6 +224,13 @@ impl Follower {
             Asked::Batches(roots) => (Vec::new(), roots.clone()),
             _ => Default::default(),
         };
+        // Their writers or another peer may have sent them meanwhile.
+        if let Body::Batches(batches) = &mut reply.body {
+            for (batch, (namespace, root)) in batches.iter_mut().zip(&roots) {
+                let pass = namespaces.get(namespace);
+                batch.take_if(|_| pass.is_some_and(|it| it.books().acceptor.batch(root).is_some()));
+            }
+        }
         let sender = group.scope.members[member].1;
         Some((node, self.serial, Unchecked { reply, sender, keys, roots }))
     }
@@ -278,6 +290,9 @@ impl Follower {
                     && (has_entries || entries == 0 && !page.ends_listing);
                 is_fit.then_some(())?;
                 self.pace.charge(cx.now, node, entries as u64);
+                if !page.receipts.is_empty() {
+                    self.busy_until = cx.now + view.settings.lateness;
+                }
                 peer.read_page(cx, namespaces, member, (reports, page), (has_entries, is_fenced));
             }
             (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
@@ -343,13 +358,16 @@ impl Follower {
         if self.peers.values().any(|peer| peer.is_page_due(cx.now)) {
             self.peers.values_mut().for_each(|peer| peer.join_pull(cx));
         }
+        let level = self.peers.iter().filter(|(_, peer)| peer.is_level(cx));
+        let is_quorum_level =
+            cx.view.faults().is_quorum(level.filter_map(|it| cx.view.member(*it.0)));
         let load = |(node, peer): (&NodeId, &Peer)| (peer.pipeline.in_flight().len(), *node);
         for (_, node) in BTreeSet::from_iter(self.peers.iter().map(load)) {
             let Some(member) = cx.view.member(node) else { continue };
             let mut peer = self.peers.remove(&node).expect("it was just listed");
-            peer.count_missing(cx, namespaces, member);
+            peer.count_missing(cx, namespaces, member, is_quorum_level);
             if let Some(listing) = &mut peer.listing {
-                listing.take_answers(cx, namespaces, member, |it| !self.lookups.contains(it));
+                listing.take_steps(cx, namespaces, member, &self.lookups);
             }
             while peer.pipeline.has_room()
                 && peer.ready_at <= cx.now
@@ -358,9 +376,7 @@ impl Follower {
                 peer.pipeline.send(cx.now, asked);
                 out.push(Output::Ask(node, request));
             }
-            if !peer.unchosen.0.is_empty() {
-                self.wake = self.wake.min(peer.unchosen.1);
-            }
+            self.wake = self.wake.min(peer.unchosen_until(cx, is_quorum_level));
             if peer.pipeline.has_room() {
                 self.wake = self.wake.min(self.idle_until(cx, node, &peer));
             }
@@ -401,38 +417,39 @@ impl Follower {
         }
         let leads = |it: &Peer| it.listing.as_ref().is_some_and(|it| it.leads(&cx.view.settings));
         let has_leader = self.peers.values().any(leads);
+        let needed_by = if cx.now < self.busy_until { cx.now } else { Micros::MAX };
         let turn = peer
-            .listing_turn(cx, namespaces, member, has_leader)
+            .listing_turn(cx, namespaces, (member, needed_by), has_leader)
             .filter(|_| self.listing_ready(cx.view.node_of(member), peer) <= cx.now);
         let is_due = peer.is_page_due(cx.now);
         // A peer that always has more still gets every other turn for lookups.
         if (is_due || turn == Some(true)) && !replace(&mut peer.has_pulled, true) {
-            return Some(peer.pull(cx, namespaces, member, turn == Some(true)));
+            return Some(peer.pull(cx, namespaces, (member, needed_by), turn == Some(true)));
         }
         peer.has_pulled = false;
         let request = self.lookup_for(cx, namespaces, member, peer);
         let is_wanted = is_due || turn.is_some();
-        request.or_else(|| is_wanted.then(|| peer.pull(cx, namespaces, member, turn.is_some())))
+        request.or_else(|| {
+            is_wanted.then(|| peer.pull(cx, namespaces, (member, needed_by), turn.is_some()))
+        })
     }
 
-    /// Missed batches that have not come from their writers, and that no other peer is about to give.
+    /// A peer's part of the missed batches that have not come from their writers. The longer one has waited, the more
+    /// peers may be asked for it at once.
     fn batches_for(&self, cx: Context, peer: &Peer) -> Option<Vec<(Namespace, Digest)>> {
-        let (receipts, since) = &peer.missing;
-        let waited = cx
-            .now
-            .checked_sub(since + cx.view.settings.patience)
-            .filter(|_| !receipts.is_empty())?;
-        if peer.pipeline.in_flight().any(|it| matches!(it, Asked::Batches(_))) {
+        let ((receipts, since), patience) = (&peer.missing, cx.view.settings.patience);
+        let waited = cx.now.checked_sub(since + patience).filter(|_| !receipts.is_empty())?;
+        if peer.pipeline.batches().is_some() {
             return None;
         }
-        let mut roots = BTreeSet::from_iter(receipts.iter().map(|it| (it.namespace, it.root)));
-        let others = self.peers.values().flat_map(|it| it.pipeline.in_flight());
-        for other in others.filter(|_| waited < 2 * cx.view.settings.patience) {
-            if let Asked::Batches(asked) = other {
-                roots = &roots - &asked.iter().copied().collect();
-            }
-        }
-        Some(Vec::from_iter(roots.into_iter().take(MAX_ASKED))).filter(|roots| !roots.is_empty())
+        let mut askers = BTreeMap::<_, Micros>::new();
+        let asked = self.peers.values().filter_map(|it| it.pipeline.batches()).flatten();
+        asked.for_each(|root| *askers.entry(*root).or_default() += 1);
+        let most = waited / (2 * patience);
+        let roots = receipts.iter().map(|it| (it.namespace, it.root));
+        let roots = roots.filter(|it| askers.insert(*it, Micros::MAX).is_none_or(|it| it <= most));
+        let part = receipts.len().div_ceil(cx.view.size() / 2).clamp(FEWEST_BATCHES, MAX_ASKED);
+        Some(Vec::from_iter(roots.take(part))).filter(|roots| !roots.is_empty())
     }
 
     fn lookup_for(

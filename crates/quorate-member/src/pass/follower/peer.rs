@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use super::listing::Listing;
 use super::pipeline::{Asked, Pipeline};
 use crate::acceptor::CheckedBatch;
-use crate::pass::namespace::Counted;
+use crate::pass::namespace::{Counted, Pass};
 use crate::pass::namespaces::Namespaces;
 use crate::pass::view::Context;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::batch::MAX_ITEMS;
-use quorate_protocol::formats::pass::{MAX_REPORTS, Page, Receipt, Report, Request};
+use quorate_protocol::formats::pass::{MAX_PAGE, MAX_REPORTS, Page, Receipt, Report, Request};
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::time::Micros;
@@ -42,7 +42,11 @@ pub(super) struct Peer {
     pub(super) yields_until: Micros,
     /// Its receipts for batches that the replica lacks, and when the first came.
     pub(super) missing: (Vec<Receipt>, Micros),
-    /// Those for writes that the replica can't accept, and until when they wait for the other members' receipts.
+    /// The same, where a listing will show the writes. No batch is fetched for these, but the other members' receipts
+    /// may be one short of a quorum without them.
+    early: (Vec<Receipt>, Micros),
+    /// Those for writes that the replica can't accept, and until when they wait for the other members' receipts. They
+    /// wait longer while those are behind.
     pub(super) unchosen: (Vec<Receipt>, Micros),
     /// The namespaces whose minimum ballots and cursors wait for those.
     paged: Vec<Namespace>,
@@ -75,7 +79,7 @@ impl Peer {
         &self,
         cx: Context,
         namespaces: &Namespaces,
-        member: usize,
+        (member, needed_by): (usize, Micros),
         has_leader: bool,
     ) -> Option<bool> {
         let (settings, listing) = (&cx.view.settings, self.listing.as_ref());
@@ -90,8 +94,9 @@ impl Peer {
         let may_list = (has_room || is_overdue)
             && self.missing.0.is_empty()
             && self.listed_at.1 <= cx.now
+            && namespaces.needed_at(member) <= needed_by
             && in_flight < listing.map_or(1, |it| it.depth(settings))
-            && (listing.is_some() || !namespaces.unlisted(cx.now, cx.view, member).is_empty());
+            && (listing.is_some() || !namespaces.unlisted(cx, member, needed_by).is_empty());
         may_list.then(|| is_overdue || listing.is_some_and(|it| it.hurries(settings)))
     }
 
@@ -99,13 +104,14 @@ impl Peer {
         &mut self,
         cx: Context,
         namespaces: &mut Namespaces,
-        member: usize,
+        (member, needed_by): (usize, Micros),
         has_entries: bool,
     ) -> (Asked, Request) {
         let (mut list, mut entries) = (Vec::new(), 0);
         if has_entries {
-            let listing =
-                self.listing.get_or_insert_with(|| Listing::begin(cx, namespaces, member));
+            let listing = self
+                .listing
+                .get_or_insert_with(|| Listing::begin(cx, namespaces, member, needed_by));
             list = listing.take_request();
             (entries, self.listed_at.0) = (listing.page_size as u32, cx.now);
         }
@@ -148,7 +154,7 @@ impl Peer {
         // A listing shows the writes of the receipts that come before its end. A replay has only those.
         if !page.is_replay {
             self.missing.0.append(&mut receipts);
-            self.count_receipts(cx, namespaces, member);
+            self.count_receipts(cx, namespaces, member, true);
         }
         if let Some(listing) = self.listing.as_mut().filter(|_| has_entries) {
             self.listed_at.1 += listing.read(cx, namespaces, member, &page);
@@ -158,7 +164,7 @@ impl Peer {
         }
         if page.is_replay {
             self.missing.0.append(&mut receipts);
-            self.count_receipts(cx, namespaces, member);
+            self.count_receipts(cx, namespaces, member, true);
             // Clients may be waiting for a merge.
             self.unchosen.1 = self.unchosen.1.min(cx.now + cx.view.settings.patience);
         }
@@ -179,7 +185,7 @@ impl Peer {
                 pass.learn_batch(cx, &batch);
             }
         }
-        self.count_receipts(cx, namespaces, member);
+        self.count_receipts(cx, namespaces, member, true);
         // It can't tell which keys those batches wrote, so only another listing will do.
         for receipt in
             self.missing.0.extract_if(.., |it| answered.contains(&(it.namespace, it.root)))
@@ -191,27 +197,63 @@ impl Peer {
         self.end_page(namespaces, member);
     }
 
+    /// Whether it has given all its receipts but the last moment's, and they have been counted.
+    pub(super) fn is_level(&self, cx: Context) -> bool {
+        self.listing.is_none()
+            && self.missing.0.is_empty()
+            && cx.now < self.pull_at + cx.view.settings.patience
+    }
+
+    /// When its unchosen receipts turn into hints. A hint for each write and member costs more than the write does.
+    pub(super) fn unchosen_until(&self, cx: Context, is_quorum_level: bool) -> Micros {
+        match (self.unchosen.0.is_empty(), is_quorum_level) {
+            (true, _) => Micros::MAX,
+            (false, true) => self.unchosen.1,
+            (false, false) => self.unchosen.1 + cx.view.settings.lateness,
+        }
+    }
+
     pub(super) fn count_missing(
         &mut self,
         cx: Context,
         namespaces: &mut Namespaces,
         member: usize,
+        is_quorum_level: bool,
     ) {
-        if !self.missing.0.is_empty() || !self.unchosen.0.is_empty() && self.unchosen.1 <= cx.now {
-            self.count_receipts(cx, namespaces, member);
+        let may_wait = cx.now < self.unchosen_until(cx, is_quorum_level);
+        if !self.missing.0.is_empty() || !self.early.0.is_empty() || !may_wait {
+            self.count_receipts(cx, namespaces, member, may_wait);
             self.end_page(namespaces, member);
         }
     }
 
     /// Counts the receipts whose batches it has. It keeps those others that no listing will make up for.
-    fn count_receipts(&mut self, cx: Context, namespaces: &mut Namespaces, member: usize) {
+    fn count_receipts(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        may_wait: bool,
+    ) {
         let (unchosen, until) = &mut self.unchosen;
         if unchosen.is_empty() {
             *until = cx.now + cx.view.settings.period;
         }
-        let may_wait = cx.now < *until;
         if !may_wait {
             self.missing.0.append(unchosen);
+        }
+        let (early, since) = &mut self.early;
+        early.retain(|Receipt { namespace, root, accepted }| {
+            let has_batch = |it: &Pass| it.books().acceptor.batch(root).is_some();
+            if !namespaces.get(namespace).is_some_and(has_batch) {
+                return cx.now < *since + cx.view.settings.lateness;
+            }
+            let pass = namespaces.get_mut(namespace).expect("it was just found");
+            pass.count(cx, member, *root, accepted.unwrap_or(Bitmap::all(MAX_ITEMS)));
+            false
+        });
+        if early.is_empty() {
+            *since = cx.now;
         }
         let most_hints =
             if self.missing.0.is_empty() { 0 } else { namespaces.most_hints(cx.view, member) };
@@ -220,7 +262,9 @@ impl Peer {
             let accepted = accepted.unwrap_or(Bitmap::all(MAX_ITEMS));
             match pass.count_receipt(cx, member, (*root, accepted), (most_hints, may_wait)) {
                 Counted::Wholly => {}
-                Counted::WithoutBatch => return pass.session(member).is_following(),
+                Counted::WithoutBatch if pass.session(member).is_following() => return true,
+                Counted::WithoutBatch if early.len() < MAX_PAGE => early.push(receipt.clone()),
+                Counted::WithoutBatch => {}
                 Counted::Unchosen => unchosen.push(receipt.clone()),
             }
             false

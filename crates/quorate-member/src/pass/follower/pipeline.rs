@@ -67,6 +67,14 @@ impl Pipeline {
         self.requests.iter().map(|(asked, _)| asked)
     }
 
+    /// The batches that it has been asked for.
+    pub(super) fn batches(&self) -> Option<&[(Namespace, Digest)]> {
+        self.in_flight().find_map(|asked| match asked {
+            Asked::Batches(roots) => Some(&roots[..]),
+            _ => None,
+        })
+    }
+
     pub(super) fn send(&mut self, now: Micros, asked: Asked) {
         self.requests.push_back((asked, Stage::Sent(now)));
     }

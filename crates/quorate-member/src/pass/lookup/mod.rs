@@ -86,8 +86,17 @@ enum Stage {
     /// It waits for answers, or has news to act on.
     Asking,
     /// It wants a write from one of these members. One of them may be fetching it.
-    Fetching(SmallVec<[u16; 12]>, Option<usize>),
+    Fetching(Holders, Option<usize>),
     Ended,
+}
+
+type Holders = SmallVec<[u16; 12]>;
+
+impl Stage {
+    fn fetching(cx: Context, namespace: Namespace, holders: Holders) -> Option<Self> {
+        (!holders.is_empty() && !cx.host.is_full(&namespace))
+            .then_some(Self::Fetching(holders, None))
+    }
 }
 
 struct Wanted {
@@ -124,9 +133,7 @@ impl Wanted {
         holders: impl Iterator<Item = usize>,
     ) -> Option<Stage> {
         let untried = holders.filter(|it| cx.view.me() != Some(*it) && !self.tried.contains(it));
-        let holders = SmallVec::from_iter(untried.map(|it| it as u16));
-        (!holders.is_empty() && !cx.host.is_full(&namespace))
-            .then_some(Stage::Fetching(holders, None))
+        Stage::fetching(cx, namespace, untried.map(|it| it as u16).collect())
     }
 
     /// A top with its true ballot, if the write is at hand. A member that can't read one shows only a bound.

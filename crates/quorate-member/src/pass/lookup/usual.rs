@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use super::{Lookup, Own, Stage, Wanted};
+use super::{Holders, Lookup, Own, Stage, Wanted};
 use crate::pass::namespace::Pass;
 use crate::pass::view::Context;
 use quorate_protocol::formats::ballot::Rank;
@@ -26,7 +26,7 @@ pub(super) struct Voters {
     stored: [Option<Fingerprint>; RUN],
     /// The peers that have confirmed that whole run, if they are enough by themselves, and what they show. A holder's
     /// ballot plays no part in that, so it is the same for each key.
-    confirmed: Option<(Vec<usize>, Finding)>,
+    confirmed: Option<(Holders, Finding)>,
 }
 
 impl Lookup {
@@ -84,7 +84,8 @@ impl Lookup {
         let all =
             Vec::from_iter(voters.places.iter().zip(&voters.answers).filter_map(confirmation));
         let finding = all.first().and_then(|it| find_final(cx.view.faults(), &all, it.top));
-        voters.confirmed = finding.map(|found| (all.iter().map(|it| it.member).collect(), found));
+        voters.confirmed =
+            finding.map(|found| (all.iter().map(|it| it.member as u16).collect(), found));
     }
 
     /// The expected write, if the replica holds it or has fetched it. Its ballot is its true one or lower.
@@ -115,7 +116,7 @@ impl Lookup {
         let Some(rank) = self.at_hand(index, key) else {
             (key.tried.is_empty() && expected != Fingerprint::ABSENT).then_some(())?;
             if let Some((holders, _)) = confirmed {
-                return key.fetch_from(cx, self.namespace(), holders.iter().copied());
+                return Stage::fetching(cx, self.namespace(), Holders::from_slice(holders));
             }
             let holders = || answers.iter().filter(|it| it.top.fingerprint == expected);
             find_final(faults, answers, holders().next()?.top)?;

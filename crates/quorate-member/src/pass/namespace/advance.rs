@@ -117,7 +117,7 @@ impl Pass {
         let (view, faults) = (cx.view, cx.view.faults());
         for member in 0..view.size() {
             self.take_evidence(cx, member);
-            self.sources[member].note_churn(cx.now, &view.settings);
+            self.sources[member].note_tick(cx.now);
             if !self.books.is_merging() {
                 self.sources[member].rest_if_wasteful(cx.now, &view.settings, view.seed);
             }

@@ -13,9 +13,8 @@ use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::pass::{Evidence, Report};
 use quorate_protocol::formats::votes::Bitmap;
-use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::record::Id;
-use quorate_protocol::storage::writes::WriteStore;
+use quorate_protocol::storage::writes::{Entry, WriteStore};
 use quorate_protocol::time::Micros;
 
 /// What has become of a receipt.
@@ -108,11 +107,17 @@ impl Pass {
         } else if !may_accept && may_wait {
             return Counted::Unchosen;
         }
-        self.books.acceptor.prefetch(missed.iter().map(|index| writes[index].0));
-        let mut missed = Bitmap::from_iter(missed.iter().filter(|index| {
-            let (id, rank) = writes[*index];
-            self.lacks(cx, id, &Hint::of_receipt(rank)) && !self.has_passed(cx, id, rank)
-        }));
+        let mut lacked = Bitmap::EMPTY;
+        for (index, stored) in self.with_stored(cx, &writes, missed) {
+            let (id, rank) = writes[index];
+            if self.lacks(cx, id, &Hint::of_receipt(rank))
+                && !self.has_passed(cx, (id, rank), stored)
+            {
+                lacked.insert(index);
+            }
+        }
+        self.receipts.note_covered(&root, missed - lacked);
+        let mut missed = lacked;
         let may_accept =
             may_accept && !missed.is_empty() && cx.host.is_within_quota(&self.books.namespace());
         if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned()
@@ -178,44 +183,87 @@ impl Pass {
         let restored = self.books.latest().restored;
         let chosen = chosen.iter().filter(|index| writes[*index].1.ballot >= restored).collect();
         let unheld = self.books.acceptor.make_all_final((&root, writes), chosen);
-        if unheld.is_empty() {
-            return unheld;
+        let mut stored = Bitmap::EMPTY;
+        let Some(batch) = self.books.acceptor.batch(&root).filter(|_| !unheld.is_empty()).cloned()
+        else {
+            return stored;
+        };
+        for (index, own) in self.with_stored(cx, writes, unheld) {
+            if self.catch_up(cx, (&batch, index), writes[index], own) {
+                stored.insert(index);
+            }
         }
-        let keys = unheld.iter().map(|index| self.books.key(writes[index].0));
-        cx.host.store().prefetch(&Vec::from_iter(keys));
-        let stored =
-            unheld.iter().filter(|at| self.catch_up(cx, (root, *at), writes[*at])).collect();
-        self.receipts.note_stored(&root, stored);
+        self.receipts.note_covered(&root, stored);
         stored
+    }
+
+    /// Pairs the index of each `wanted` write with a bound on its key's top, unless the acceptor's table has that top.
+    fn with_stored(
+        &self,
+        cx: Context,
+        writes: &[(Id, Rank)],
+        wanted: Bitmap,
+    ) -> Vec<(usize, Option<Rank>)> {
+        let (acceptor, id_at) = (&self.books.acceptor, |index: usize| writes[index].0);
+        acceptor.prefetch(wanted.iter().map(id_at));
+        let unlisted: Bitmap =
+            wanted.iter().filter(|at| acceptor.latest_top(&id_at(*at)).is_none()).collect();
+        let keys = Vec::from_iter(unlisted.iter().map(|at| self.books.key(id_at(at))));
+        let mut entries =
+            if keys.is_empty() { Vec::new() } else { cx.host.store().entries(&keys) }.into_iter();
+        let mut bound = |id| self.books.top_over(id, || Entry::rank(entries.next().flatten())).rank;
+        wanted.iter().map(|at| (at, unlisted.contains(at).then(|| bound(id_at(at))))).collect()
     }
 
     /// Stores a chosen write of a batch in memory, if it is sure to be above the key's top. Returns whether it has.
     fn catch_up(
         &mut self,
         cx: Context,
-        (root, index): (Digest, usize),
+        (batch, index): (&CheckedBatch, usize),
         (id, rank): (Id, Rank),
+        stored: Option<Rank>,
     ) -> bool {
+        let is_above = |own: Rank| {
+            own.ballot < rank.ballot
+                || own.fingerprint != rank.fingerprint
+                    && self.stored_rank(cx, id).is_some_and(|own| own < rank)
+        };
         let is_higher = match self.books.acceptor.latest_top(&id) {
             Some(own) => own.rank < rank,
-            None => {
-                let own = self.books.top(cx.host.store(), id).rank;
-                own.ballot < rank.ballot
-                    || own.fingerprint != rank.fingerprint
-                        && self.stored_rank(cx, id).is_some_and(|own| own < rank)
-            }
+            None => stored.is_some_and(is_above),
         };
         let is_due = is_higher && rank.ballot >= self.floor() && cx.view.keeps(&id);
-        let Some(batch) = self.books.acceptor.batch(&root).filter(|_| is_due).cloned() else {
-            return false;
-        };
-        let is_stored = cx.host.take_room(&batch.writes()[index], self.books.is_merging())
-            && self.books.install(id, Some(Held::Batched(batch, index)), State::Final);
+        let is_stored = is_due
+            && cx.host.take_room(&batch.writes()[index], self.books.is_merging())
+            && self.books.install(id, Some(Held::Batched(batch.clone(), index)), State::Final);
         if is_stored {
             self.comparison.note(rank.ballot);
             self.dismiss_held(cx, id);
         }
         is_stored
+    }
+
+    /// Has a key that a listing names looked up, unless it is in use or in doubt. Returns whether the top may wait for
+    /// that lookup, before it is [taken in](Pass::listed).
+    pub(in crate::pass) fn look_ahead(
+        &mut self,
+        cx: Context,
+        member: usize,
+        (id, top): (Id, Rank),
+    ) -> bool {
+        self.session(member).is_listing()
+            && (self.least_wanted(cx.view)..self.books.acceptor.staged_ceiling())
+                .contains(&top.ballot)
+            && !top.is_absent()
+            && cx.view.keeps(&id)
+            && self.agenda.len() < cx.view.settings.hints
+            && self.books.acceptor.latest_top(&id).is_none()
+            && self.agenda.add_listed(id, top.fingerprint)
+    }
+
+    /// Whether that lookup has yet to end.
+    pub(in crate::pass) fn is_looking_ahead(&self, id: &Id) -> bool {
+        self.agenda.listed(id).is_some()
     }
 
     /// Takes in a top that a listing names, or that a lookup shows while the listing lasts. Returns whether
@@ -294,9 +342,10 @@ impl Pass {
     ///
     /// A merge keeps no final top in the table, so without this each write of a busy key would take a lookup.
     fn stored_rank(&self, cx: Context, id: Id) -> Option<Rank> {
-        let key = self.books.key(id);
-        let Ok(Poll::Ready(Some(stored))) = cx.host.store().try_write(&key) else { return None };
-        Some(HashedWrite::new(key, stored.write).rank())
+        let Ok(Poll::Ready(rank)) = cx.host.store().try_rank(&self.books.key(id)) else {
+            return None;
+        };
+        rank
     }
 
     fn lacks(&self, cx: Context, id: Id, hint: &Hint) -> bool {
@@ -306,10 +355,10 @@ impl Pass {
     }
 
     /// Whether a top that has left the acceptor's table is above this write.
-    fn has_passed(&self, cx: Context, id: Id, write: Rank) -> bool {
-        self.books.acceptor.latest_top(&id).is_none()
-            && self.books.top(cx.host.store(), id).rank.ballot > write.ballot
-            && self.stored_rank(cx, id).is_some_and(|own| own.ballot > write.ballot)
+    fn has_passed(&self, cx: Context, (id, write): (Id, Rank), stored: Option<Rank>) -> bool {
+        stored.is_some_and(|bound| {
+            bound.ballot > write.ballot && bound.fingerprint != write.fingerprint
+        }) && self.stored_rank(cx, id).is_some_and(|own| own.ballot > write.ballot)
     }
 
     /// Returns the votes and receipts that are due. A replica that has stopped voting gives none.

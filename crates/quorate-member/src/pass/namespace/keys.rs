@@ -76,8 +76,10 @@ impl Pass {
                 let unlisted = Rank { ballot: Ballot::ZERO, fingerprint: stored };
                 let held = self.books.acceptor.latest_top(&id).map_or(unlisted, |top| top.rank);
                 let hinted = self.dismiss(cx.view, id, |_| held);
-                let expected = hinted.unwrap_or(held).fingerprint;
-                match self.is_in_doubt(cx, id) || hinted.is_some() {
+                let listed = self.agenda.listed(&id).filter(|it| *it != held.fingerprint);
+                let shown = hinted.map(|it| it.fingerprint).or(listed);
+                let expected = shown.unwrap_or(held.fingerprint);
+                match self.is_in_doubt(cx, id) || shown.is_some() {
                     true => taken.push(Taken { id, stored, expected }),
                     false => self.agenda.done(&id),
                 }
@@ -141,11 +143,15 @@ impl Pass {
         self.has_waived_hints |= view.has_switched() || !view.is_usual();
         let was_vain = self.books.acceptor.staged_tops(&id) == 0;
         let hinters = self.agenda.hinters(&id).among(view.size());
-        let blocks =
-            |at: &usize| self.session(*at).hints.get(&id).is_some_and(|it| it.blocks_merge);
-        self.has_gained |= !was_vain
-            && !self.has_gained
-            && view.faults().include_honest(hinters.clone().filter(blocks));
+        if !was_vain && !self.has_gained {
+            let is_listed = self.agenda.listed(&id).is_some();
+            let blocks = |at: &usize| {
+                let session = self.session(*at);
+                is_listed && session.is_listing()
+                    || session.hints.get(&id).is_some_and(|it| it.blocks_merge)
+            };
+            self.has_gained = view.faults().include_honest((0..view.size()).filter(blocks));
+        }
         hinters.for_each(|at| self.sources[at].settle(id, current, through, was_vain));
     }
 

@@ -9,7 +9,7 @@ pub(super) use intake::Counted;
 pub(super) use keys::Taken;
 
 use super::agenda::Agenda;
-use super::api::Stored;
+use super::api::{Settings, Stored};
 use super::books::Books;
 use super::comparison::Comparison;
 use super::endorser::Endorser;
@@ -164,6 +164,16 @@ impl Pass {
         }
     }
 
+    /// Starts over in a new incarnation. What its peers have accepted still holds, so no replay needs those batches again.
+    pub(super) fn reincarnate(&mut self, view: &View) {
+        let mut receipts = std::mem::replace(&mut self.receipts, Receipts::new(view.seed));
+        self.start_over(view, &Vec::from_iter(view.nodes()));
+        if let Some(me) = view.me() {
+            receipts.forget(me);
+            self.receipts = receipts;
+        }
+    }
+
     /// Starts over under a new map. A member that goes on voting still awaits its recent batches' votes.
     pub(super) fn regroup(&mut self, view: &View, former: &[NodeId], was_among_voters: bool) {
         let mut receipts = std::mem::replace(&mut self.receipts, Receipts::new(view.seed));
@@ -300,9 +310,37 @@ impl Pass {
         let (source, settings) = (&self.sources[member], &view.settings);
         let due = source.session.listing_due(self.books.is_merging(), settings);
         let due = due.filter(|_| self.has_use_for_peers(view))?;
-        let needed_at =
-            source.churns_until(settings).min(self.moved_at + settings.longest_pause / 4);
-        Some(if self.books.is_merging() { due } else { due.max(source.rests_until).max(needed_at) })
+        Some(if self.books.is_merging() { due } else { due.max(source.rests_until) })
+    }
+
+    /// Whether it follows so many voters that it needs no other member, unless one of them lies or fails. A merge
+    /// counts on its replays.
+    pub(super) fn follows_quorum(&self, view: &View) -> bool {
+        let follows = |at: &usize| {
+            let session = self.session(*at);
+            session.is_following()
+                && session.listed().is_some_and(|it| it.condition == Condition::Voting)
+                || self.books.is_merging() && session.next_receipt().is_some()
+        };
+        let own = view.me().filter(|_| !self.books.is_merging());
+        view.faults().is_quorum((0..view.size()).filter(follows).chain(own))
+    }
+
+    /// From when a listing of a member that is beyond that quorum is worth its cost, while writers are at work.
+    ///
+    /// It names no write below the watermark, so it grows no longer for the wait. And a peer that keeps breaking its
+    /// session is listed once, where each break would cost a listing.
+    pub(super) fn spare_until(&self, view: &View, member: usize) -> Micros {
+        let Settings { lateness, longest_pause, .. } = view.settings;
+        let after = |wait| self.sources[member].unlisted_since.map_or(Micros::MAX, |it| it + wait);
+        let is_level = self.books.latest().watermark >= self.books.acceptor.minimum();
+        match self.books.is_merging() {
+            // Clients are waiting.
+            true if view.has_switched() => 0,
+            true => after(2 * lateness),
+            false if is_level => after(4 * longest_pause),
+            false => after(4 * longest_pause).min(self.moved_at + longest_pause / 4),
+        }
     }
 
     /// Whether the member's answers could count in a lookup.

@@ -2,12 +2,12 @@
 
 use quorate_member::pass::{Phase, Settings};
 use quorate_protocol::formats::batch::Held;
-use quorate_protocol::formats::bounds::State::{Accepted, Final};
+use quorate_protocol::formats::bounds::State::{self, Accepted, Final};
 use quorate_protocol::formats::pass::Request;
 use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Cursor;
 
 use super::bench::{Bench, PEERS, Puppet, is_lookup, put, rank};
@@ -83,22 +83,140 @@ fn a_new_incarnation_of_either_side_lists_nothing_twice() {
     assert_eq!((listed_from(&mut bench, 2), bench.member.votes()), (CURSOR, true));
 }
 
+fn is_listing(request: &Request) -> bool {
+    matches!(request, Request::Pull { list, .. } if list.iter().any(|it| it.namespace == NAMESPACE))
+}
+
+/// Every page of peer 2 has a receipt meanwhile.
+fn run_beside_writers(bench: &mut Bench, duration: Micros) {
+    for _ in 0..duration / (50 * MILLISECOND) {
+        bench.peer(2).give_receipt(&put(1), None);
+        bench.run_for(50 * MILLISECOND);
+    }
+}
+
+/// A voter that has followed everyone, and whose peers' receipts are for a write that it has.
+fn beside_writers() -> Bench {
+    let mut bench = Bench::with(0, Settings { longest_pause: 16 * SECOND, ..quick() });
+    bench.save(&put(1));
+    bench.peer(2).batches = vec![put(1)];
+    run_beside_writers(&mut bench, SECOND);
+    bench.peer(1).requests.clear();
+    bench
+}
+
 #[test]
 fn a_peer_that_keeps_taking_incarnations_is_listed_only_when_the_watermark_needs_it() {
-    let is_listing = |it: &Request| matches!(it, Request::Pull { list, .. } if list.iter().any(|it| it.namespace == NAMESPACE));
-    let mut bench = Bench::with(0, Settings { longest_pause: 16 * SECOND, ..quick() });
-    for number in 2..12 {
-        bench.peer(1).requests.clear();
+    let mut bench = beside_writers();
+    for number in 2..60 {
         bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(1), number)]));
         bench.seal(PEERS, 10 * u64::from(number));
-        bench.run();
+        run_beside_writers(&mut bench, 1500 * MILLISECOND);
         assert_eq!(bench.watermark(), ballot(10 * u64::from(number)));
-        let is_listed = bench.peer(1).requests.iter().any(is_listing);
-        assert!(if is_listed { number < 8 } else { number > 5 }, "{number}");
+        assert!(!bench.peer(1).requests.iter().any(is_listing), "{number}");
     }
-    bench.seal([1, 2], 200);
-    bench.run_for(5 * SECOND);
-    assert_eq!(bench.watermark(), ballot(200));
+    bench.seal([1, 2], 1000);
+    run_beside_writers(&mut bench, 5 * SECOND);
+    assert_eq!(bench.watermark(), ballot(1000));
+}
+
+#[test]
+fn a_spare_peer_is_listed_after_a_minute_or_once_writers_rest_or_another_peer_leaves() {
+    let endings: [fn(&mut Bench); 3] = [
+        |bench| run_beside_writers(bench, 6 * SECOND),
+        Bench::run,
+        |bench| {
+            bench.member.passes.disconnected(NodeId(3));
+            run_beside_writers(bench, 200 * MILLISECOND);
+        },
+    ];
+    for end in endings {
+        let mut bench = beside_writers();
+        for _ in 0..12 {
+            bench.reconnect(1);
+            run_beside_writers(&mut bench, 5 * SECOND);
+        }
+        assert!(!bench.peer(1).requests.iter().any(is_listing));
+        end(&mut bench);
+        assert!(bench.peer(1).requests.iter().any(is_listing));
+    }
+}
+
+#[test]
+fn a_missed_batch_is_asked_of_one_peer_until_that_is_slow() {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(20));
+    bench.run();
+    let batches = Vec::from_iter((1..=20).map(|it| batch([write(key(it), 10, &[], b"v")])));
+    bench.each(PEERS, |peer| {
+        batches.iter().for_each(|batch| peer.give_receipt(batch, None));
+        peer.batches.clone_from(&batches);
+    });
+    bench.peer(1).ignores = |it| matches!(it, Request::Batches(_));
+    bench.run_for(250 * MILLISECOND);
+    assert_eq!(bench.member.disk.tops().count(), 20);
+    let roots = |it: &Request| if let Request::Batches(roots) = it { roots.len() } else { 0 };
+    let asked = PEERS.map(|peer| bench.peer(peer).requests.iter().map(roots).sum::<usize>());
+    assert_eq!((asked[0], asked[1] + asked[2]), (10, 20));
+}
+
+/// The member accepts a write and begins a merge. Of the `later` peers, it hears only then that they have accepted too.
+fn state_after_a_merge_begins<const N: usize>(later: [usize; N]) -> State {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 5);
+    bench.run();
+    bench.send(&put(10));
+    bench.peer(1).give_receipt(&put(10), None);
+    bench.run_for(150 * MILLISECOND);
+    bench.member.passes.begin_merge(Lost, 9, true);
+    bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(0), 9)]));
+    bench.each(later, |peer| peer.give_receipt(&put(10), None));
+    bench.run_for(150 * MILLISECOND);
+    bench.top().1
+}
+
+#[test]
+fn a_new_incarnation_keeps_its_peers_receipts_and_not_its_own() {
+    assert_eq!(state_after_a_merge_begins([2]), Accepted);
+    assert_eq!(state_after_a_merge_begins([2, 3]), Final);
+}
+
+#[test]
+fn a_receipt_that_comes_ahead_of_its_batch_counts_while_a_listing_lasts() {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(20));
+    bench.run();
+    bench.peer(1).ends_listings = false;
+    bench.member.passes.begin_merge(Lost, 9, true);
+    bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(0), 9)]));
+    bench.run();
+    bench.each(PEERS, |peer| {
+        peer.give_receipt(&put(10), None);
+        peer.batches = vec![put(10)];
+    });
+    bench.run();
+    assert_eq!((bench.top(), lookups(&mut bench)), ((rank(&put(10)), Final), 0));
+}
+
+#[test]
+fn a_listed_key_becomes_a_hint_only_once_its_first_lookup_has_failed() {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(20));
+    bench.run();
+    (bench.peer(1).cursor, bench.peer(1).ends_listings) = (CURSOR, false);
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.peer(3).ignores = is_lookup;
+    bench.peer(2).ignores = is_lookup;
+    bench.reconnect(1);
+    bench.run_for(100 * MILLISECOND);
+    // The key is on the agenda, and its cursor has yet to count.
+    assert_eq!((lookups(&mut bench), bench.member.passes.backlog()), (1, 1));
+    bench.reconnect(1);
+    bench.run();
+    assert_eq!((listed_from(&mut bench, 1), bench.member.passes.backlog()), (None, 2));
 }
 
 /// The member begins a merge, whose first pages repeat these peers' receipts of a write.
