@@ -57,7 +57,8 @@ impl Owner {
         self.cleanup = id.get().map(|id| Cleanup::by_owner(id, &[], false));
         let (opened, ()) = gathered?;
         // Some may have lost their turns while the entry was being saved.
-        self.unless_stalled(pin!(self.turns.find(std::iter::empty()))).await?;
+        let again = self.turns.find(std::iter::empty());
+        self.unless_stalled(pin!(self.past_rivals(pin!(again), || true))).await?;
         let busy = self.busy_keys();
         if !busy.is_empty() || self.first_wave().is_some() {
             Box::pin(self.regain_turns(busy)).await?;
