@@ -183,8 +183,8 @@ impl Rotator {
         self.finish(None, |_, _| {}).map(drop)
     }
 
-    /// Begins an era with a new data key, which only the owner and `keep` get. It fails if the charter has
-    /// changed since [`latest`](Self::latest).
+    /// Begins an era with a new data key, which only the owner and `keep` get, even if the last rotation has not
+    /// finished. It fails if the charter has changed since [`latest`](Self::latest).
     pub fn begin(&mut self, keep: &[PublicKey]) -> Result<(), RotationError> {
         let last = self.charter().clone();
         self.check_unrevoked(keep)?;

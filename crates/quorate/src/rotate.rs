@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
 use quorate_client::Options;
 use quorate_client::keys::Owner;
-use quorate_client::rotation::{Charter, Era, EraCertificate, RotationError, Rotator};
+use quorate_client::rotation::{
+    Charter, CharterError, Era, EraCertificate, RotationError, Rotator,
+};
 use quorate_files::read_public;
 use quorate_protocol::rotation::Decree;
 use serde_json::json;
@@ -17,8 +19,9 @@ use serde_json::json;
 use crate::bulk::Progress;
 use crate::cli::Global;
 use crate::holders::Target;
+use crate::issued;
+use crate::lock::{self, Lock};
 use crate::output::{count, note, report};
-use crate::{issued, lock};
 
 /// The kinds of the rotation record, now and before 0.4.0.
 const RECORD_FILE: &str = "charter";
@@ -27,6 +30,8 @@ const BOOKMARK_FILE: &str = "rotation-bookmark";
 const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
 /// For one key, which waits behind thousands of others.
 const TIMEOUT: Duration = Duration::from_secs(30);
+
+const LOCKED: &str = "another command is rotating this namespace's key";
 
 struct OldRecord(Decree);
 
@@ -120,7 +125,9 @@ impl Session {
                 }
             })
         });
+        let is_overtaken = matches!(keys, Err(RotationError::Overtaken));
         let keys = keys.context(match self.rotator.charter().keyring.is_rotating {
+            _ if is_overtaken => "a later rotation has taken over",
             true => "the rotation has stopped; run `quorate namespace rotate` to resume",
             false => "erased writes can still return; run this again",
         })?;
@@ -154,9 +161,20 @@ pub(crate) fn revoke(
     Ok(report(global.json, json!({ "revoked": value }), format_args!("revoked {text}"))?)
 }
 
-fn take_lock(target: &Target) -> anyhow::Result<impl Sized> {
-    lock::take(&record_path(&target.owner).with_added_extension("lock"))?
-        .context("another command is rotating this namespace's key")
+/// It keeps two commands from encrypting the keys again, with one bookmark.
+fn try_lock(target: &Target) -> anyhow::Result<Option<Lock>> {
+    lock::take(&record_path(&target.owner).with_added_extension("lock"))
+}
+
+/// Waits for a command that has been overtaken to notice that.
+fn await_lock(target: &Target) -> anyhow::Result<Lock> {
+    let began = Instant::now();
+    loop {
+        if let Some(lock) = try_lock(target)? {
+            return Ok(lock);
+        }
+        ensure!(began.elapsed() < 2 * TIMEOUT, "{LOCKED}; stop it, and run this again");
+    }
 }
 
 pub(crate) fn reopen(
@@ -167,7 +185,7 @@ pub(crate) fn reopen(
 ) -> anyhow::Result<()> {
     let (owner, ref target) = target.load()?;
     let keep = target.holders(&owner, keep)?;
-    let _lock = take_lock(target)?;
+    let _lock = try_lock(target)?.context(LOCKED)?;
     if keep.is_empty() && !keeps_all {
         read_record(&record_path(&target.owner)).context(
             "nothing was done, since only the rotation record shows whom the owner has shut out. \
@@ -189,7 +207,7 @@ pub(crate) fn reopen(
 pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyhow::Result<()> {
     let (owner, ref target) = target.load()?;
     let keep = target.holders(&owner, keep)?;
-    let _lock = take_lock(target)?;
+    let mut lock = try_lock(target)?;
     let mut session = Session::open(&owner, target, global)?;
     let recorded = session.rotator.charter().keyring.current;
     let last = session.run(|rotator| rotator.latest().cloned())?;
@@ -212,11 +230,34 @@ pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyho
              this again to finish that one"
         ));
     }
+    let is_leaked = is_rotating && !revoked.is_empty();
+    let begin = |session: &mut Session| {
+        // Credentials may have been shared or revoked while the last rotation ended.
+        let members = Vec::from_iter(session.rotator.charter().members().copied());
+        let mut keep = if keep.is_empty() { members } else { keep.clone() };
+        keep.retain(|key| !revoked.contains(key));
+        session.run(|rotator| rotator.begin(&keep))
+    };
+    if is_leaked {
+        note(format_args!("a revoked credential has generation {generation}, so another follows"));
+        match begin(&mut session) {
+            // Only the end of a rotation makes room.
+            Err(RotationError::Charter(CharterError::Rotating | CharterError::TooMany)) => {}
+            begun => {
+                begun?;
+                let Era(next) = session.rotator.charter().keyring.current;
+                note(format_args!("new writes now use generation {next}"));
+                let _lock = lock.take().map_or_else(|| await_lock(target), Ok)?;
+                let keys = session.finish(true)?;
+                return report_rotation(&session, keys, global);
+            }
+        }
+    }
+    ensure!(lock.is_some(), LOCKED);
     if is_rotating {
         note(format_args!("resuming the rotation to generation {generation}"));
     }
     let mut keys = if is_rotating { session.finish(true)? } else { 0 };
-    let is_leaked = is_rotating && !revoked.is_empty();
     // The command may be a mere repeat, from before those were given the key.
     ensure!(
         !is_rotating || left_out.is_empty() || is_leaked,
@@ -224,17 +265,14 @@ pub(crate) fn rotate(target: &Target, keep: &[String], global: &Global) -> anyho
          rotation or `share` has let in. To lock them out, run this again",
         left_out.join(", ")
     );
-    if is_leaked {
-        note(format_args!("a revoked credential has generation {generation}, so another follows"));
-    }
     if is_leaked || !is_rotating || wanted != members {
-        // Credentials may have been shared or revoked while that rotation ended.
-        let members = Vec::from_iter(session.rotator.charter().members().copied());
-        let mut keep = if keep.is_empty() { members } else { keep };
-        keep.retain(|key| !revoked.contains(key));
-        session.run(|rotator| rotator.begin(&keep))?;
+        begin(&mut session)?;
         keys = session.finish(false)?;
     }
+    report_rotation(&session, keys, global)
+}
+
+fn report_rotation(session: &Session, keys: u64, global: &Global) -> anyhow::Result<()> {
     let Era(generation) = session.rotator.charter().keyring.current;
     let text = format!("rotated to generation {generation}; this run covered {keys} keys");
     Ok(report(global.json, json!({ "generation": generation, "keys": keys }), text)?)

@@ -1,9 +1,11 @@
 //! Encrypting every key again, by ordinary updates.
 
+use std::io::{self, Read};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_engine::composite::Purpose;
+use quorate_protocol::map::{SLOTS, SlotSet};
 
 use super::{Era, RotationError, Rotator};
 use crate::{Cause, Error, Obstacle, Reason, Refusal, Scan, ScanPosition};
@@ -21,13 +23,45 @@ pub struct Bookmark {
     /// The data key, and the last restore or salvage. A later one may have taken the keys back.
     under: (Era, Option<Era>),
     position: ScanPosition,
+    /// The slots that follow those, which an overtaken rotation had come to.
+    #[borsh(deserialize_with = "read_later")]
+    later: Option<SlotSet>,
+}
+
+/// A bookmark from before 0.5.0 ends after its position.
+fn read_later(reader: &mut impl Read) -> io::Result<Option<SlotSet>> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 { Ok(None) } else { borsh::from_slice(&rest) }
 }
 
 impl Bookmark {
     /// The share of the keys that is done, from 0 to 1.
     pub fn progress(&self) -> f64 {
         self.position.progress()
+            - self.later.as_ref().map_or(0, SlotSet::count) as f64 / SLOTS as f64
     }
+
+    /// Where a pass goes on after `last`. A new pass first takes the slots that the last had not finished, since those
+    /// are under the oldest keys, and frequent rotations would otherwise never reach them.
+    fn after(last: Option<Self>, under: (Era, Option<Era>)) -> Self {
+        match last {
+            Some(last) if last.under == under => last,
+            Some(Self { position, .. }) => {
+                let later = Some(SlotSet::from_fn(|slot| !position.remaining().contains(slot)));
+                Self { under, position: all_of(position.remaining()), later }
+            }
+            None => Self { under, position: ScanPosition::default(), later: None },
+        }
+    }
+
+    /// The one that follows, once its position has reached the end.
+    fn next(self) -> Option<Self> {
+        Some(Self { position: all_of(&self.later?), later: None, ..self })
+    }
+}
+
+fn all_of(slots: &SlotSet) -> ScanPosition {
+    ScanPosition::default().part(|slot| slots.contains(slot))
 }
 
 fn is_disk_full(error: &Error) -> bool {
@@ -42,11 +76,11 @@ fn is_disk_full(error: &Error) -> bool {
 
 impl Rotator {
     /// Encrypts every key under the current data key, hidden and deleted ones too, and ends the rotation.
-    /// After a restore from before its end, a rotation can be finished a second time. It fails if another
+    /// After a restore from before its end, a rotation can be finished a second time. It stops as soon as another
     /// rotation has begun since [`begin`](Self::begin) or [`latest`](Self::latest).
     ///
     /// A few times a second, `progress` gets the number of keys so far, and a bookmark from which another call
-    /// can resume. It returns the last such number.
+    /// can resume, even for a later rotation. It returns the last such number.
     pub fn finish(
         &mut self,
         mut bookmark: Option<Bookmark>,
@@ -60,10 +94,12 @@ impl Rotator {
         while self.certificate().is_some() {
             self.shut_out()?;
             let under = (data_key, self.eras.last_recovery());
-            let position = bookmark.take().filter(|it| it.under == under).map(|it| it.position);
-            if data_key > Era::FIRST {
-                let report = |keys, position| progress(keys, &Bookmark { under, position });
-                keys = self.reencrypt(&position.unwrap_or_default(), keys, report)?;
+            let mut left = Some(Bookmark::after(bookmark.take(), under));
+            while let Some(start) = left.take().filter(|_| data_key > Era::FIRST) {
+                let report =
+                    |keys, position| progress(keys, &Bookmark { position, ..start.clone() });
+                keys = self.reencrypt((data_key, &start.position), keys, report)?;
+                left = start.next();
             }
             self.amend(|rotator| {
                 let last = rotator.charter().clone();
@@ -91,10 +127,10 @@ impl Rotator {
 
     fn reencrypt(
         &self,
-        start: &ScanPosition,
+        (data_key, start): (Era, &ScanPosition),
         mut keys: u64,
         mut report: impl FnMut(u64, ScanPosition),
-    ) -> Result<u64, Error> {
+    ) -> Result<u64, RotationError> {
         let mut scan = self.reencryption(start);
         let (mut reported, mut errors, mut full_since) = (Instant::now(), 0, None);
         while let Some(next) = scan.wait_next() {
@@ -102,19 +138,35 @@ impl Rotator {
                 Ok(_) => (keys, errors, full_since) = (keys + 1, 0, None),
                 Err(error) if is_disk_full(&error) => {
                     if full_since.get_or_insert_with(Instant::now).elapsed() > FULL_DISK_PATIENCE {
-                        return Err(error);
+                        return Err(error.into());
                     }
                     std::thread::sleep(FULL_DISK_PAUSE);
                 }
-                Err(error) if errors == RETRIES => return Err(error),
+                Err(error) if errors == RETRIES => return Err(error.into()),
                 Err(_) => errors += 1,
             }
             if reported.elapsed() >= REPORT_EVERY {
                 report(keys, scan.position());
                 reported = Instant::now();
+                if self.client.eras().is_some_and(|it| it.charter().keyring.current > data_key) {
+                    return Err(RotationError::Overtaken);
+                }
             }
         }
         report(keys, scan.position());
         Ok(keys)
     }
+}
+
+#[test]
+fn a_pass_that_overtakes_another_takes_every_slot_and_the_oldest_first() {
+    let from = |first: usize| SlotSet::from_fn(|slot| slot >= first);
+    let last = Bookmark { under: (Era(5), None), position: all_of(&from(1024)), later: None };
+    let first = Bookmark::after(Some(last), (Era(6), None));
+    let stored: Bookmark = borsh::from_slice(&borsh::to_vec(&first).unwrap()).unwrap();
+    assert_eq!(Bookmark::after(Some(stored), (Era(6), None)), first);
+    assert_eq!((first.position.remaining(), first.progress()), (&from(1024), 0.0));
+    let second = first.next().unwrap();
+    assert_eq!(second.position.remaining(), &from(0).without(&from(1024)));
+    assert_eq!((second.progress(), second.next()), (0.75, None));
 }

@@ -152,7 +152,7 @@ impl World {
                 charter.rotate(era, kept.map(|key: &SecretKey| (key.public(), "".into())).collect())
             }
         };
-        self.sign_charter(charter.expect("the last rotation has finished"));
+        self.sign_charter(charter.expect("it has room"));
         self.owner.stage = Stage::Completing { is_second: false };
     }
 
@@ -234,6 +234,17 @@ impl World {
                     true => Stage::Reencrypting((0..self.keys.len()).collect()),
                     false => Stage::Idle,
                 };
+            }
+            // Half of the rotations that are due overtake the last.
+            Stage::Reencrypting(keys)
+                if self.owner.agenda.front() == Some(&Deed::Rotate)
+                    && charter.keyring.current.0.is_multiple_of(2)
+                    && keys.len() <= self.keys.len() / 2
+                    && !self.users[OWNER].runs(Kind::Reencrypt) =>
+            {
+                self.env.count("era: rotation overtaken");
+                self.owner.agenda.pop_front();
+                self.begin_deed(Deed::Rotate);
             }
             Stage::Reencrypting(keys) if keys.is_empty() => {
                 self.env.count("era: rotation finished");

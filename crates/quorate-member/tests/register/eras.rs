@@ -184,7 +184,6 @@ fn a_rotation_keeps_only_its_members_and_retires_older_keys() {
     let revoked = Charter::first(NAMESPACE).revoke(Era(3), &[THIEF]).unwrap();
     assert_eq!(revoked.clone().rotate(Era(5), shares(&[THIEF])), Err(CharterError::Revoked(THIEF)));
     let rotating = revoked.rotate(Era(5), shares(&[KEPT])).unwrap();
-    assert_eq!(rotating.clone().rotate(Era(6), shares(&[KEPT])), Err(CharterError::Rotating));
     assert_eq!(rotating.clone().add_member(THIEF, Bytes::new()), Err(CharterError::Revoked(THIEF)));
     assert!(rotating.clone().add_member(STRANGER, Bytes::new()).unwrap().allows(&STRANGER, Era(5)));
     let allowed =
@@ -205,6 +204,23 @@ fn a_rotation_keeps_only_its_members_and_retires_older_keys() {
         (third.keyring.previous, Vec::from_iter(third.retired.into_keys())),
         (Era(8), vec![Era(5)])
     );
+}
+
+#[test]
+fn rotations_overtake_each_other_only_while_no_key_in_use_can_be_forgotten() {
+    let rotate = |last: &Charter| last.clone().rotate(Era(last.era.0 + 1), shares(&[KEPT]));
+    let mut charter = Charter::first(NAMESPACE);
+    for _ in 0..3 {
+        let finished = charter.keyring.current;
+        let mut in_use = Vec::from_iter(Some(finished).filter(|it| *it > Era::FIRST));
+        while let Ok(next) = rotate(&charter) {
+            in_use.push(next.keyring.current);
+            assert!(in_use.iter().rev().skip(2).all(|key| next.retired.contains_key(key)));
+            charter = next;
+        }
+        assert!(in_use.len() > 100 && rotate(&charter) == Err(CharterError::Rotating));
+        charter = charter.finish_rotation();
+    }
 }
 
 #[test]

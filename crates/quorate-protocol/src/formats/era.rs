@@ -73,7 +73,7 @@ pub struct Keyring {
     pub current: Era,
     /// The one before, which members get too.
     pub previous: Era,
-    /// Whether some key may still have to be encrypted again. No other rotation begins until then.
+    /// Whether some key may still have to be encrypted again.
     pub is_rotating: bool,
 }
 
@@ -153,7 +153,7 @@ pub type SignedCharter = Box<(Signed<Admission>, Signed<Charter>)>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum CharterError {
-    #[error("the last rotation has not finished")]
+    #[error("too many rotations in a row have not finished")]
     Rotating,
     #[error("{0} has been revoked, so it is not given the data key")]
     Revoked(PublicKey),
@@ -275,13 +275,17 @@ impl Charter {
     }
 
     /// Begins `era` with a new data key, which only those in `shares` get. All others lose access.
+    ///
+    /// It may overtake a rotation that has not finished. Records then still need every data key since the last that
+    /// did, so it refuses long before it would have to forget one of those.
     pub fn rotate(
         mut self,
         era: Era,
         shares: BTreeMap<PublicKey, Bytes>,
     ) -> Result<Self, CharterError> {
         assert!(era > self.era, "a rotation begins an era");
-        if self.keyring.is_rotating {
+        let in_use = self.retired.keys().filter(|key| Some(**key) >= self.members_only_from);
+        if self.keyring.is_rotating && in_use.count() >= MAX_RETIRED / 2 {
             return Err(CharterError::Rotating);
         }
         let unlisted = self.members_only_from.map(Listing::LeftOut);

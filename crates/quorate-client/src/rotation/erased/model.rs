@@ -89,7 +89,7 @@ impl World {
         let next = match self.rng.random_range(0..5) {
             0 => last.revoke(era, &[chosen]),
             1 if last.members_only_from.is_some() => last.add_member(chosen, Bytes::new()),
-            _ if last.keyring.is_rotating => Ok(last.finish_rotation()),
+            2 | 3 if last.keyring.is_rotating => Ok(last.finish_rotation()),
             _ => {
                 let kept = (0..5).map(key).filter(|it| self.rng.random() && !last.has_revoked(it));
                 let kept = kept.map(|key| (key, Bytes::new())).collect();
