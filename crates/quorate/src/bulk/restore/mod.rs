@@ -198,10 +198,10 @@ impl Restore {
             let mut is_refused = false;
             match entry {
                 // In a namespace that was in use, a paused gateway may still have a write of the key.
-                _ if is_present && replaces => {
+                _ if is_present && !replaces => Ok(()),
+                _ if is_present && is_list => {
                     loader.rewrite(entry.name().to_vec(), weight.min(MAX_VALUE))
                 }
-                _ if is_present => Ok(()),
                 Whole::InMemory(entry) if replaces => loader.put(entry),
                 list if replaces => client.put_spooled(&list),
                 Whole::InMemory(entry) => loader.put_if(entry, |held| held.is_none()),

@@ -113,7 +113,7 @@ fn a_second_theft_gets_a_new_key_while_the_last_rotation_is_at_work() {
         assert!(matches!(ended, Err(RotationError::Overtaken)), "{ended:?}");
         drop(lock);
         let ran = second.unwrap().join().unwrap();
-        assert!(ran.stdout.contains("covered 20002 keys"), "{}", ran.stdout);
+        assert!(String::from_utf8_lossy(&ran.stdout).contains("covered 20002 keys"));
         follows(&dev, ran, leaked);
     });
     assert!(!latest(&dev).keyring.is_rotating);
@@ -133,6 +133,6 @@ fn a_pass_that_overtakes_another_covers_the_keys_that_that_one_had_done() {
         .unwrap();
     dev.run(&format!("namespace revoke stolen {OWNER}")).ok();
     let ran = dev.run(&format!("namespace rotate {OWNER}"));
-    assert!(ran.stdout.contains("covered 500 keys"), "{}", ran.stdout);
+    assert!(String::from_utf8_lossy(&ran.stdout).contains("covered 500 keys"));
     follows(&dev, ran, leaked);
 }
