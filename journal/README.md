@@ -47,7 +47,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 |---|---|
 | Two kinds of write | [put-path](put-path.md), [swap-path](swap-path.md), [fewer-rounds](fewer-rounds.md), [two-round-swap](two-round-swap.md), [hot-keys](hot-keys.md), [abandoned-proposals](abandoned-proposals.md), [unknown-outcomes](unknown-outcomes.md), [no-blind-puts](no-blind-puts.md), [two-views-of-a-record](two-views-of-a-record.md) |
 | Repair by feeds | [repair-receipts](repair-receipts.md), [repair-in-slices](repair-in-slices.md), [merge-to-the-end](merge-to-the-end.md), [rebuilding](rebuilding.md) |
-| Generations and decrees | [rotation](rotation.md), [rotation-and-restores](rotation-and-restores.md), [rival-decrees](rival-decrees.md), [revoked-write-backs](revoked-write-backs.md) |
+| Generations and decrees | [rotation](rotation.md), [overtaking-a-rotation](overtaking-a-rotation.md), [rotation-and-restores](rotation-and-restores.md), [rival-decrees](rival-decrees.md), [revoked-write-backs](revoked-write-backs.md) |
 | Transactions in seven rounds | [transactions](transactions.md) |
 | Timers for batches | [batching-and-hedging](batching-and-hedging.md), [beat](beat.md), [choosing-replicas](choosing-replicas.md), [standing-queues](standing-queues.md) |
 | Backups that index every key | [incremental-backups](incremental-backups.md) |

@@ -85,6 +85,6 @@ It skipped none. Fifteen of its 43 points were restored. In each, the balances a
 - **Speed** has [its own entry](speed-of-backups.md). A kill in a restore's last check repeats that check.
 - **Exports** to a pipe still need a temporary copy. [Their entry](exports.md) says why.
 - **`changes`** gives [only an append's elements](appends-in-the-stream.md) on the command line, and not in the library.
-- **A new data key** still waits for the last rotation, which has no `--shard`. A step stores a key again when a rotation rewrites it.
+- **A rotation** [can be overtaken](overtaking-a-rotation.md), and has no `--shard`. A step stores a key again when a rotation rewrites it.
 - **A new credential** needs a new directory. Each file names its signer, so the format allows a chain to change hands.
 - **The simulator** runs no backup.

@@ -4,7 +4,7 @@
 
 A backup should do 250,000 keys a second for each group, and a restore 80% of the rate of plain puts. A restore point should hold writes for at most 250 ms at a round trip of 5 ms, and raise a put's p99 by at most half at 40,000 writes a second.
 
-**None of them is shown to be met.** `bench/backups` ran on builds without LTO, with 300 B values and the stores in memory. Servers, command and load shared four cores with other work, on a machine of 32 whose load was 40 to 120.
+[The last sections](#on-quiet-cores) say where they stand. At first none was shown to be met. `bench/backups` ran on builds without LTO, with 300 B values and the stores in memory. Servers, command and load shared four cores with other work, on a machine of 32 whose load was 40 to 120.
 So the CPU times are about right beside one another, the rates are low, and the latencies are mostly the neighbours'. Each figure is a single run.
 
 ## Where it stood
@@ -69,7 +69,7 @@ These had f = 1, a round trip of 5 ms, and a point each 30 s, which is twice as 
 A hold is cut off at 230 ms. The last three rounds of a point took 70 to 280 ms in all, apart from one point whose process stalled for most of a second. The longest gap between two live puts was 253 and 304 ms, against 55 and 196 with no points.
 The slow seconds were spread over each step's first round, which read 250,000 to 330,000 keys in 7 to 11 s on the servers' own cores. So this does not tell whether a step's burst needs pacing.
 
-## What stands between this and the targets
+## What stood between this and the targets
 
 - **A backup** takes 9 to 14 µs a key in the command, of which a plain get is 7. The rest is age's encryption and zeroing, and the hashes of the part and the index. Six threads at that cost could do 400,000 keys a second, if each had a core. That has not been run.
 - **A restore** is plain puts, a scan that checks them, and two readings of the backup. At f = 1 those three extras are about half as much again as the puts, so 80% is out of reach there unless the check compares listed fingerprints with those that the puts returned, and gets nothing.
@@ -80,3 +80,43 @@ The slow seconds were spread over each step's first round, which read 250,000 to
 
 A long list's pages lie in other slots than its head, so a restore's shard could skip no part. A range now writes its plain keys, its heads and its pages to separate parts. A shard of the same namespace reads its own keys and heads, and then all pages, of which it keeps those of its heads.
 The check of long lists reads no index of plain keys. Another namespace has other ids, so there each shard still opens every part, on four threads.
+
+## On quiet cores
+
+These ran on eight cores that had no other work, of a machine whose other cores were overloaded. Servers, command and load shared them. The builds had no LTO, and the stores were in memory. Each figure is one run of a million keys, at f = 1 with a `mixed` liar.
+Plain puts did 178,000, 196,000 and 142,000 a second in the three runs, with the same code.
+
+| Build | Restore: keys/s | Command's µs, and the servers' | Share of its run's plain puts | Backup: keys/s |
+|---|---|---|---|---|
+| The one above | 82,000 | 26.1, 31.0 | 46% | 263,000 |
+| Parts are parsed on four threads, four scans check, and a checkpoint drains no writes | 101,000 | 25.8, 31.1 | 51% | 229,000 |
+| The check goes by the lists, no table of digests is made, and the loader builds no certificates | 129,000 | 18.3, 27.1 | 91%, or 66% of the best run's | 254,000 |
+
+So the backup's gap had been the crowded machine. Its code was the same in all three.
+
+### A check with no gets
+
+A restore ends by showing that nobody else has written. That scan was a quarter of its time. The loader now notes the fingerprint of each of its own writes, and the scan leaves out a key that 2f+1 finished lists show with just that.
+Any later saved write is on 2f+1 members, so an honest one among those would show it. Every other listed id is got and compared, as before, so a liar can only bring the gets back.
+
+| Option | Verdict |
+|---|---|
+| A keyed sum of each slot's fingerprints, with no table | Long lists have pages in every slot, so in a wallet no sum would match |
+| Check while putting | A key that is changed after its check would pass |
+| **A table of ids and fingerprints, on disk** | Chosen. It takes about 60 B a key |
+
+The table of digests is then needed only for a key that is got, so a restore into a new namespace makes it at the first such key, with one more reading of the backup. An overwriting restore puts an equal key again, where it read and rewrote it. That lets the lists confirm it too.
+
+### Restore points
+
+At f = 1, with a liar, a round trip of 5 ms and 40,000 puts a second, the hold took two rounds and **the longest gap between two puts was 86 ms**. The p99 over 55 s, with one point and the first round of another, was 44 ms, and about 35 in the seconds before the backup.
+That point took 23 s and twelve rounds, since its gets are paced to about 85,000 a second, and each round has the writes of the last.
+
+A round went through the ids in order with one window, so it read one group at a time. Each group now has a window, and a window keeps its size when the hold makes it hurry, where it began again at 256.
+On fifty groups of four, with a liar each and 2,000 puts a second, a point took 0.5 to 1.5 s, and the longest gap was 106 ms. The old code was not timed there.
+
+### What is left
+
+- **A backup** at f = 3 with three liars did 166,000 to 183,000 keys a second over 600,000 keys, of which a fifth of the time was its start. It used 10 µs a key, and the ten servers 15, on the same eight cores. Half of the command's time is the client's gets, 14% the listing, and 6% age's zeroing of its buffers. A group now has four threads, and not three.
+- **A restore** still reads the backup once before it writes, and lists every key afterwards. Neither shrinks as puts get cheaper.
+- **Live puts beside the copying of ranges** had a p99 of 27 to 68 ms, against 2 to 4 without it, since the backup took most of the servers' cores.
