@@ -84,7 +84,7 @@ The check of long lists reads no index of plain keys. Another namespace has othe
 ## On quiet cores
 
 These ran on eight cores that had no other work, of a machine whose other cores were overloaded. Servers, command and load shared them. The builds had no LTO, and the stores were in memory. Each figure is one run of a million keys, at f = 1 with a `mixed` liar.
-Plain puts did 178,000, 196,000 and 142,000 a second in the three runs, with the same code.
+Plain puts did 178,000, 196,000 and 142,000 a second in the three runs, with nearly the same code.
 
 | Build | Restore: keys/s | Command's µs, and the servers' | Share of its run's plain puts | Backup: keys/s |
 |---|---|---|---|---|
@@ -92,7 +92,7 @@ Plain puts did 178,000, 196,000 and 142,000 a second in the three runs, with the
 | Parts are parsed on four threads, four scans check, and a checkpoint drains no writes | 101,000 | 25.8, 31.1 | 51% | 229,000 |
 | The check goes by the lists, no table of digests is made, and the loader builds no certificates | 129,000 | 18.3, 27.1 | 91%, or 66% of the best run's | 254,000 |
 
-So the backup's gap had been the crowded machine. Its code was the same in all three.
+So the backup's gap had been the crowded machine. A group now has four threads, and not three. Its copying hardly changed between the three.
 
 ### A check with no gets
 
@@ -115,8 +115,21 @@ That point took 23 s and twelve rounds, since its gets are paced to about 85,000
 A round went through the ids in order with one window, so it read one group at a time. Each group now has a window, and a window keeps its size when the hold makes it hurry, where it began again at 256.
 On fifty groups of four, with a liar each and 2,000 puts a second, a point took 0.5 to 1.5 s, and the longest gap was 106 ms. The old code was not timed there.
 
+### On a machine of their own
+
+These had 16 cores, f = 3, three liars, 1.5 million keys of 300 B and the stores in memory. The builds ran in turn, three times each. The first is from before this section's changes, and the second has other work on the client and the replica too.
+
+| | Before | After |
+|---|---|---|
+| A backup, thousand keys a second | 233, 361, 364 | **369, 387, 384** |
+| A restore | 107, 95, 97 | **119, 123, 123** |
+| Plain puts | | 115, 124, 114 |
+
+So both rates meet their targets there. The backup took 8 µs a key, and the servers 10. Live puts' p99 was 49 to 50 ms beside nothing, and 51 to 63 beside the backup. No second size was run, and no store was cold.
+
 ### What is left
 
-- **A backup** at f = 3 with three liars did 166,000 to 183,000 keys a second over 600,000 keys, of which a fifth of the time was its start. It used 10 µs a key, and the ten servers 15, on the same eight cores. Half of the command's time is the client's gets, 14% the listing, and 6% age's zeroing of its buffers. A group now has four threads, and not three.
+- **A point on saturated cores comes late.** At f = 3 with three liars, 40,000 puts a second filled the eight cores. The first round then got 35,000 keys a second, after waiting 9 s for its lists, and no point came in 44 s. Gets hurry only after a later round has failed to shrink. So the targets for points are shown only at f = 1.
+- **A backup** on the eight cores at f = 3 with three liars did 160,000 to 183,000 keys a second over 600,000 keys, of which a fifth of the time was its start. It used 10 µs a key, and the ten servers 15, on the same eight cores. Half of the command's time is the client's gets, 14% the listing, and 6% age's zeroing of its buffers. A restore did 51,000 there, which is 69% of plain puts.
 - **A restore** still reads the backup once before it writes, and lists every key afterwards. Neither shrinks as puts get cheaper.
-- **Live puts beside the copying of ranges** had a p99 of 27 to 68 ms, against 2 to 4 without it, since the backup took most of the servers' cores.
+- **Live puts beside the copying of ranges**, on the eight cores, had a p99 of 27 to 68 ms, against 2 to 4 without it, since the backup took most of the servers' cores.

@@ -54,3 +54,14 @@ Those 51 minutes are 600 core-hours.
 | A shard had threads for all groups, and not for those of its slots | It counts its own |
 | The generator had at most 2^30 keys, and each process wrote to all groups | Both were lifted |
 | A load of the keys that stalled for 15 s lost all of its work, and so ended the run | It goes by tenths, and tries each three times. So does a shard |
+
+## The rehearsals
+
+| Size | Result |
+|---|---|
+| Two groups of ten with three liars each, and 400,000 keys on each server, which is a hundredth of a server's share | Every step passed. A hundredth of the whole would need 130 GB |
+| Fifty groups of four, on three crowded cores | Starting, the keys and the load passed, and so did the first shards. The rest starved, and was stopped |
+| Fifty groups of four on eight quiet cores, step by step | Points with holds of about 100 ms, a whole backup, an overwriting restore of a shard, a sample and an export passed. The outage was not run there |
+| A load over two billion indexes, with no keys written first | No error, and no wrong answer |
+
+Nothing was rehearsed on a cold store or on slow tunnels, so the backup's minutes are a guess. A point needs two quiet rounds of all fifty groups within 230 ms. If it never gets them, the step `point` adds one with longer holds.
