@@ -37,7 +37,7 @@ impl Gatherer {
     fn take(&mut self, bytes: &[u8]) {
         match self.pending.get_mut(self.length..self.length + bytes.len()) {
             Some(room) => {
-                room.copy_from_slice(bytes);
+                copy(room, bytes);
                 self.length += bytes.len();
             }
             None => self.take_long(bytes),
@@ -88,6 +88,15 @@ fn visit(domain: HashDomain, value: impl BorshSerialize, piece: impl FnMut(&[u8]
     (domain as u8, value).serialize(&mut Pieces(piece)).expect("visiting can't fail");
 }
 
+/// Unlike `copy_from_slice`, it is inlined in every profile, so a short field takes no call.
+#[inline(always)]
+#[allow(clippy::manual_memcpy)]
+fn copy(room: &mut [u8], piece: &[u8]) {
+    for at in 0..room.len().min(piece.len()) {
+        room[at] = piece[at];
+    }
+}
+
 /// Writes what fits of a message into `room`, and returns its whole length.
 #[inline(always)]
 fn fill(room: &mut [u8], domain: HashDomain, value: impl BorshSerialize) -> usize {
@@ -98,7 +107,7 @@ fn fill(room: &mut [u8], domain: HashDomain, value: impl BorshSerialize) -> usiz
         #[inline(always)]
         |piece| {
             if let Some(room) = room.get_mut(length..length + piece.len()) {
-                room.copy_from_slice(piece);
+                copy(room, piece);
             }
             length += piece.len();
         },

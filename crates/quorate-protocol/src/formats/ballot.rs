@@ -67,15 +67,15 @@ pub struct Ballot {
     pub step: u64,
 }
 
-/// Its fields in order, in one piece.
+/// Its fields in order. A derived one would not be inlined.
 impl BorshSerialize for Ballot {
     #[inline(always)]
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        let mut bytes = [self.form as u8; 29];
-        bytes[..4].copy_from_slice(&self.era.0.to_le_bytes());
-        let numbers = [self.counter, self.writer, self.step].map(u64::to_le_bytes);
-        bytes[5..].copy_from_slice(numbers.as_flattened());
-        writer.write_all(&bytes)
+        writer.write_all(&self.era.0.to_le_bytes())?;
+        writer.write_all(&[self.form as u8])?;
+        writer.write_all(&self.counter.to_le_bytes())?;
+        writer.write_all(&self.writer.to_le_bytes())?;
+        writer.write_all(&self.step.to_le_bytes())
     }
 }
 
