@@ -183,12 +183,13 @@ impl Tops {
         joins
     }
 
-    /// The fingerprint of the key's latest top, if the store can't have dropped that. It drops only what is below the
-    /// minimum, and the records of old releases, which come in no batch.
+    /// The fingerprint of the key's latest top, if the store has that and can't have dropped it. It drops only what is
+    /// below the minimum, and the records of old releases, which come in no batch.
     #[inline]
     pub(super) fn lasting(&self, key: Hashed) -> Option<Fingerprint> {
         let cell = self.cell(key);
-        (cell.place.is_some() && !cell.is_below(self.minimum)).then_some(cell.rank.fingerprint)
+        let is_kept = cell.place.is_some() && !cell.is_below(self.minimum);
+        (is_kept && cell.serial < self.unlanded).then_some(cell.rank.fingerprint)
     }
 
     /// Takes the key out of its column.

@@ -405,6 +405,26 @@ fn a_writer_is_asked_for_its_votes_only_if_they_would_serve_a_watch() {
     assert!(!asks(&mut rig, 8) && asks(&mut rig, 9));
 }
 
+/// A turn outlasts the copy of a lower write, and its prepare may come again.
+#[test]
+fn a_promise_names_only_a_top_that_the_store_is_sure_to_show() {
+    let named = |rig: &mut Rig| {
+        let (prepare, mut top) = (Prepare { ballot: ballot(9), turn: 0, is_urgent: false }, None);
+        rig.acceptor
+            .prepare_all(0, (9, &prepare), (&[ID], Bitmap::all(1)), |_, it| top = it.unwrap());
+        top
+    };
+    let (mut rig, copied) = (Rig::new(), batch([at(5)]));
+    assert_eq!(named(&mut rig), None);
+    rig.acceptor.accept(0, None, &copied, Bitmap::EMPTY);
+    assert!(rig.acceptor.install(ID, Some(Held::Batched(copied, 0)), State::Copied));
+    assert_eq!(named(&mut rig), None);
+    rig.commit();
+    assert_eq!(named(&mut rig), Some(at(5).rank().fingerprint));
+    rig.acceptor.raise_minimum(ballot(6));
+    assert_eq!(named(&mut rig), None);
+}
+
 /// A repeated prepare gives its key a queue. So the second rig has no columns, and it hears of finality key by key.
 #[test]
 fn columns_and_runs_act_as_single_keys_do() {
