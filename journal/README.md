@@ -12,7 +12,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | A revocation, rotation or restore begins an era | [eras](eras.md), [closing-a-namespace](closing-a-namespace.md), [testing-the-recoveries-of-0.5.0](testing-the-recoveries-of-0.5.0.md), [credential-bounds](credential-bounds.md) |
 | A transaction takes three rounds, and runs in its client | [commits](commits.md), [cheaper-attempts](cheaper-attempts.md), [unlocked-reads](unlocked-reads.md), [composite-operations](composite-operations.md) |
 | A read compares fingerprints, and takes each value from one member | [read-rule](read-rule.md), [fingerprint-width](fingerprint-width.md), [listing](listing.md), [listing-by-slot](listing-by-slot.md), [what-a-client-keeps](what-a-client-keeps.md) |
-| One Ed25519 signature covers a batch, and clients encrypt names and values | [certificates](certificates.md), [sealing](sealing.md) |
+| One Ed25519 signature covers a batch, and clients encrypt names and values | [certificates](certificates.md), [hashing-in-lanes](hashing-in-lanes.md), [sealing](sealing.md) |
 | Deadlines need no trusted clock | [expiry](expiry.md) |
 | The operator signs one map, and clients talk to each group directly | [placement](placement.md), [routing](routing.md), [many-groups](many-groups.md), [dialling](dialling.md), [copies-of-a-server](copies-of-a-server.md) |
 | One flow controller paces each group's batches | [flow-control](flow-control.md), [pacing](pacing.md), [queue-or-route](queue-or-route.md), [flow-on-separate-machines](flow-on-separate-machines.md), [large-values](large-values.md), [many-sessions](many-sessions.md), [event-loop](event-loop.md) |

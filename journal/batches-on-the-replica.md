@@ -51,6 +51,39 @@ These were weighed on paper, by counting trips to memory.
 A top's header is copied when the top leaves the table, if its batch is still in memory. [That was thought](bugs/header-leaves-with-its-top.md) to be rare on a voter. But the minimum ballot passes a top after 8 to 10 s, and a batch stays for 10.
 So at light load nearly every header was copied, which took 3 to 4% with the page faults of a queue that doubled in size for a few entries too many. A large table's sweep now waits until the batch has gone, and the queue makes room before it grows. That line fell to 0.6%.
 
+### One table, and runs
+
+A second profile, by instruction, showed why that had gained so little. **Every line of memory that a turn touches at random is a miss, even in a table of 64 kB,** because a replica that shares its cores has lost its caches whenever it wakes.
+A line costs about 10 ns if it is prefetched with others, and 60 to 100 if not. A write still touched a table of promises with entries of 200 B, a counting filter, a list of openings, and its cell three times.
+
+| Part | Before | Now |
+|---|---|---|
+| An unopposed promise | A whole queue in a second table | Four bytes of the key's cell, which name a *column*: the one turn that up to 64 keys of a request share |
+| Anything else that happens to a key | The same queue | The key gets that queue, with its column's turn, and keeps it until it is idle |
+| Whether a top is open | A field of its cell | A bit for its serial. A batch's tops have adjacent serials, which are its *run* |
+| Finality | A visit to each cell and to the filter | Clearing the run's bits. A write that a higher one has replaced needs nothing |
+| The minimum passes | Hash and probe every key that was written | Look at the words that still have a bit |
+| The filter of keys that are not at rest | 16 bits a counter, lowered for each key | One bit each, and refilled from the open serials once half is stale |
+| A promise's fingerprint | From the store's index | From the cell, if the key was written lately |
+| A batch's ids and ranks | Copied from its writes as it landed, when they were cold | One dense list, made while it is hashed |
+
+The objections in the table above fell away. A run holds four bytes a write and ends when the minimum passes it, so no survivor is repacked. A column asks `Scene::grants`, which the queue's own rules are made of, and stands for `Queue::with(turn)` wherever a rule reads it.
+A run is not used once any top has been lowered since it began, or once the minimum has passed one of its ballots. Its writes are then looked up one by one.
+
+Both builds ran at once on eight cores. Cells are ns on one honest replica, before and after, from call graphs. Each change has lines of its own. The later build had the larger figures in lines that had not changed, by about 15%.
+
+| Change | Lines | `SET` | Payment |
+|---|---|---|---|
+| Columns | Prepare and accept | 636, 436 | 3,175, 2,870 |
+| Runs, with the dense list | Land, finality and forget | 383, 160 | 2,421, 1,456 |
+| A promise's fingerprint from its cell | The store's index | 159, 98 | 594, 849 |
+| A batch's size is summed once | Staging | 186, 135 | 1,668, 1,435 |
+| [Lanes](hashing-in-lanes.md) | Hashing | 979, 590 | 8,818, 7,215 |
+
+So they save about 0.9 µs of a `SET`'s 10.6 in that crowded run, and 2.9 of a payment's 101. Payments gained nothing from the cell's fingerprint, on about 40 samples.
+
+The first version gained half of what it should have. It had stopped prefetching the two tables that were now small, and each cost 50 ns a write.
+
 ## Forwarded votes
 
 Counting messages showed what no profile had. Under the light wallet, **a replica asked for the votes of 72% of all batches**, and under light payments for half. Each time cost a message to the writer, 1.3 kB back in a packet of its own, a wake-up, and a certificate for every key that had been watched in the last ten seconds.
@@ -98,7 +131,7 @@ A write of 300 B takes nine blocks of SHA-256: six for its ciphertext, two for i
 | 16,384 | 9,541 | 9,586 | 8,126 | 7,288 | 3,126 |
 
 Taking turns would save 0.7% of a replica, and lanes 4% of a whole `SET`, both by calculation.
-No well-kept library hashes messages of any length in lanes. `hashtree` takes only 64 B, and aws-lc has no such code. `tape-sha256` is young, has no audit, and would run unsafe code on lengths that clients choose, under every fingerprint. So it stays out. An earlier trial of it, in [the tuning patch](../experiments/tuning-after-0.4.0.patch), saved 1 to 7% of the servers' CPU on puts.
+No well-kept library hashes messages of any length in lanes. `hashtree` takes only 64 B, and aws-lc has no such code. `tape-sha256` is young, has no audit, and would run unsafe code on lengths that clients choose, under every fingerprint. So it stays out, but [another library has since come in](hashing-in-lanes.md). An earlier trial of it, in [the tuning patch](../experiments/tuning-after-0.4.0.patch), saved 1 to 7% of the servers' CPU on puts.
 
 ## Signatures
 
@@ -113,24 +146,48 @@ A replica checks each batch's signature, and signs once for each commit. That is
 
 ## What stands between this and the model
 
-These are shares of a saturated `SET`, afterwards.
+The goal was 3.5 µs for a `SET`, and it was missed. These are ns on one honest replica, in the `quick` profile with call graphs being recorded, from one run on eight cores beside a busy machine. The model's figures are a tenth of its ten replicas'.
 
-| Line | Share | Why it stays |
-|---|---|---|
-| Hashing | 10% | The SHA instructions wait for each other within one message |
-| Accepting | 6% | A cell, a promise, the write itself and a replaced header are each cold. 1.6 points are that header |
-| The old value | 3% | A `SET` reads it, with one system call for the group |
-| The store's index, for a column | 1.5% | One trip to memory for each key |
-| Prepares, landing, finality, forgetting | 7% | About one trip to memory each |
-| Decoding | 2.4% | One copy into memory that stays for up to ten seconds, and so is cold |
+| Line | `SET` | The model | Transfer | Payment | Why it stays |
+|---|---|---|---|---|---|
+| Hashing | 542 | 820, with signatures | 5,270 | 7,757 | The lanes take 190. The rest is cold memory, and lengths that are rare in their batch |
+| Signatures | 221 | | 2,065 | 3,382 | One check for each batch, and one signature for each commit |
+| Decoding, staging, accepting and landing | 500 | 240 | 4,543 | 6,477 | A write has about 700 B that stay for seconds, and so are cold |
+| Replaced headers, and forgetting batches and tops | 128 | 0 | 714 | 1,449 | The model has no preempted callers |
+| Prepares, the index, and the column of answers | 482 | 140, with the next | 5,229 | 4,088 | A bucket and a cell for each key. Transfers' new keys also grow the table, which takes page faults |
+| The old value | 330 | | 133 | 1,541 | A `SET` [carries on its cutoffs](rows.md), so one member reads it with a system call |
+| Receipts, finality and repair | 446 | 0 | 2,814 | 5,211 | The model has no liars and no repair |
+| TLS, sockets and waiting | 1,026 | 360 | 7,230 | 15,527 | They are paid for each packet, mostly in the kernel |
+| The rest of the loop | 252 | 90 | 1,925 | 4,309 | It is paid for each request and turn, with cold code |
+| The disk's thread: encoding and the index | 1,016 | 190 | 10,737 | 11,544 | See [the store's entry](store-under-puts.md) |
+| The same: writes and syncs | 868 | 220 | 11,500 | 13,046 | They are paid for each commit, and for each new page |
+| Compaction | 722 | 0 | 1,624 | 13,986 | The model never frees space |
+| **All** | **6,537** | **2,060** | **53,782** | **88,538** | |
+| A liar's process, apart | 8,030 | | 71,600 | 88,000 | |
 
-At light load no function of these has over 1%. Each turn begins with cold caches, so only fewer turns help.
+The acceptor, the columns and hashing are now 30% of a `SET`, so no further work on them alone can reach the goal. These were tried or weighed, and left.
+
+| Idea | Why not |
+|---|---|
+| One `Leave` for a column | Releasing a column's promise now takes one probe. All requests about single keys were 1.3% of a replica under payments |
+| Keep a batch in its encoded form, and decode a write on demand | By a count of cache lines it saves 110 to 250 ns. But everything that holds a write would have to change |
+| Keep every header from its arrival, and copy none when it is replaced | It saves about 60 ns. But a burst of new keys would push out the headers of the contended ones |
+| Drop a batch's ciphertexts sooner | It saves page faults only in a replica's first seconds, and old values would then come from the disk |
+| Check a vote's signature only when its certificate is needed | Signatures were 5.5% of the gateways at light load on four groups, which is 1.3% of all. A liar could then leave a saved write without a certificate |
+| Map the program's code with huge pages | A patched binary had 18 MB so mapped. Side by side it cost 0.97 of the other for a `SET`, and 1.01 and 1.04 at light load |
 
 ## Checks
 
 `acceptor/tops/tests.rs` compares the table with one that forgets nothing, also at a size that needs several slices, which no simulated run reaches. The 28 mutants that were moved, added or near the change are caught. One escaped at first, since the sweep repeated the rule for when a top may leave.
 
-| New seeds, on f20634ec | Failed |
+A repeated prepare could at first [be shown a top that had not landed](bugs/promise-names-an-unlanded-top.md).
+
+`columns_and_runs_act_as_single_keys_do` gives two acceptors the same random history. In one, every key has a queue and becomes final by itself. They must say and store the same.
+
+A liar's merges are bounded by [its ration](churning-peers.md). `a_follower_that_keeps_starting_again_waits_while_there_are_clients` gives each merge a new incarnation and session, and the mutant `ration-never-ends` guards it.
+
+| New seeds | Failed |
 |---|---|
-| 5,000 from 61000000 | None |
+| 3,000 from 73000000, on c9f9a3e7 | None |
+| 5,000 from 61000000, on f20634ec | None |
 | 1,500 from 61100000, with `--eras` | 61100435, in which a switch did not end. A newcomer waited for two undecided keys of the hostile namespace. It was not traced further |
