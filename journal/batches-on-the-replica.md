@@ -183,6 +183,7 @@ The acceptor, the columns and hashing are now 30% of a `SET`, so no further work
 A repeated prepare could at first [be shown a top that had not landed](bugs/promise-names-an-unlanded-top.md).
 
 `columns_and_runs_act_as_single_keys_do` gives two acceptors the same random history. In one, every key has a queue and becomes final by itself. They must say and store the same.
+Of the mutants that moved or came with that, one escaped and was removed. It let another top come between two of a run's, which no history can cause: a write that waited is below the one that frees it.
 
 A liar's merges are bounded by [its ration](churning-peers.md). `a_follower_that_keeps_starting_again_waits_while_there_are_clients` gives each merge a new incarnation and session, and the mutant `ration-never-ends` guards it.
 
