@@ -125,7 +125,7 @@ impl<C: Cipher> Context<C> {
     /// Puts a get that has begun in the next lookup, unless it has ended.
     pub(crate) fn repeat_get(&mut self, job: JobId, id: Id) {
         if self.jobs.is_open(job) {
-            self.board(job, id, Work::Get);
+            self.board(job, id, Work::Get { needs_value: self.jobs.has_caller(job) });
         }
     }
 

@@ -62,7 +62,12 @@ pub(crate) struct ShownBounds(pub(crate) Arc<[(SlotSet, Bounds)]>);
 
 impl ShownBounds {
     pub(crate) fn of(&self, id: &Id) -> Option<&Bounds> {
-        self.0.iter().find(|(slots, _)| slots.contains(slot(id))).map(|(_, bounds)| bounds)
+        Some(&self.0[self.place_of(id)?].1)
+    }
+
+    /// Which of its sets has the key.
+    pub(crate) fn place_of(&self, id: &Id) -> Option<usize> {
+        self.0.iter().position(|(slots, _)| slots.contains(slot(id)))
     }
 
     pub(crate) fn lowest_watermark(&self) -> Ballot {

@@ -178,7 +178,8 @@ impl<C: Cipher> Client<C> {
         let (operation, growth) = operation.bare();
         // A full disk must not keep a thief in by refusing a register.
         let growth = if self.is_for_register { Growth::Create } else { growth };
-        if matches!(operation, Operation::Get | Operation::Peek | Operation::Write(_)) {
+        if let Operation::Get | Operation::Peek | Operation::Check | Operation::Write(_) = operation
+        {
             self.cx.pacing.begin(now.steady, self.cx.jobs.operations());
         }
         let mut job = Job::new(token, id, deadline, patience);
@@ -190,8 +191,8 @@ impl<C: Cipher> Client<C> {
             Operation::Sleep => {}
             Operation::Clock(since) => self.read_clocks(job, id, since),
             Operation::NextBallot => self.cx.jobs.succeed(job, of_ballot(self.cx.last_ballot())),
-            Operation::Watermark => {
-                let watermark = self.cx.shown_watermark(&id);
+            Operation::Watermark(ids) => {
+                let watermark = self.cx.shown_watermark(&ids);
                 self.cx.jobs.succeed(job, of_ballot(watermark));
             }
             Operation::Wake => {
@@ -202,9 +203,12 @@ impl<C: Cipher> Client<C> {
                 Ok(()) => self.cx.jobs.succeed(job, Success::default()),
                 Err(cause) => self.cx.jobs.fail(job, cause),
             },
-            Operation::Get | Operation::Peek if is_admitted => self.cx.repeat_get(job, id),
-            Operation::Get | Operation::Peek => {
-                self.enqueue(Waiting { job, id, since: now.steady, deadline, work: Work::Get })
+            Operation::Get | Operation::Peek | Operation::Check => {
+                let work = Work::Get { needs_value: !matches!(operation, Operation::Check) };
+                match is_admitted {
+                    true => self.cx.board(job, id, work),
+                    false => self.enqueue(Waiting { job, id, since: now.steady, deadline, work }),
+                }
             }
             Operation::Write(_) if !self.cx.may_write() => self.cx.jobs.fail(job, Cause::ReadOnly),
             Operation::Write(write) if is_admitted => {

@@ -8,7 +8,7 @@ use super::Token;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::write::{Flags, LONGEST_TRAIL, Link};
-use quorate_protocol::record::Fingerprint;
+use quorate_protocol::record::{Fingerprint, Id};
 pub use quorate_protocol::register::Saved;
 use quorate_protocol::register::{Goal, Parent, Purpose};
 use quorate_protocol::rules::clock::Times;
@@ -20,6 +20,9 @@ pub enum Operation {
     Get,
     /// Read a write that is current, even if it is undecided. It needs no writer, and is not linearizable.
     Peek,
+    /// A get that may leave out the plaintext, for a caller that only compares the [source's](Success::source) fingerprint
+    /// with an earlier one's.
+    Check,
     /// Read, and write directly after the write read, at most once.
     Write(Write),
     /// Call again the function for which the key's writes [wait](Decision::Pending). It ends at once.
@@ -28,8 +31,9 @@ pub enum Operation {
     Clock(Now),
     /// Give a [ballot](Success::ballot) that the client's next one will exceed. It ends at once.
     NextBallot,
-    /// Give as a [ballot](Success::ballot) the key's watermark that 2f+1 members have shown. It ends at once.
-    Watermark,
+    /// Give as a [ballot](Success::ballot) a watermark that 2f+1 members have shown for each of these keys. It ends at
+    /// once.
+    Watermark(Vec<Id>),
     /// Do nothing, and fail at the deadline.
     Sleep,
     /// A later step of work that has begun. It is neither refused nor held back for overload.

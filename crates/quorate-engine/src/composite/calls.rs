@@ -4,7 +4,7 @@
 //! it in order.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker};
 
 use super::column::Column;
@@ -39,6 +39,8 @@ pub(super) enum Decider {
     Function(Rc<dyn Decide>),
     /// It is also told when this key's write ends.
     Column(Rc<dyn Column>, Id),
+    /// It is the read with this number among [several](super::column::read_all), and this takes its result.
+    Reader(Weak<dyn Fn(usize, Ended)>, usize),
     /// Its column has given up the turn.
     Left,
 }
@@ -56,6 +58,12 @@ pub(super) struct Slot {
 }
 
 impl Slot {
+    /// Whether its operation is a read for which nobody waits.
+    fn is_unwanted(&self, operation: &Operation) -> bool {
+        matches!(operation, Operation::Get) && self.is_left
+            || matches!(&self.decider, Decider::Reader(it, _) if it.strong_count() == 0)
+    }
+
     /// Gives its result, once.
     pub(super) fn poll(&mut self, context: &Context) -> Poll<Ended> {
         if self.result.is_none()
@@ -200,12 +208,13 @@ impl Calls {
                 && room > 0
                 && let Some(mut call) = lane.urgent.pop_front().or_else(|| lane.held.pop_front())
             {
-                if matches!(call.operation, Operation::Get) && self.slots[call.slot].is_left {
+                if self.slots[call.slot].is_unwanted(&call.operation) {
                     self.slots.remove(call.slot);
                     continue;
                 }
                 (lane.running, room) = (lane.running + 1, room - 1);
-                let is_sample = !matches!(call.operation, Operation::Admitted(_));
+                let is_sample =
+                    !matches!(call.operation, Operation::Admitted(_) | Operation::Check);
                 if call.is_admitted && is_sample {
                     call.operation = Operation::Admitted(Box::new(call.operation));
                 }
@@ -253,7 +262,7 @@ impl Calls {
                     Some(self.value_bytes.map_or(bytes, |mean| (7 * mean + bytes) / 8));
             }
         }
-        if own.is_left || matches!(own.decider, Decider::Column(..)) {
+        if own.is_left || matches!(own.decider, Decider::Column(..) | Decider::Reader(..)) {
             return Some((self.slots.remove(slot).decider, result));
         }
         (own.has_ended, own.result) = (true, Some(result.into()));

@@ -519,8 +519,12 @@ fn own_slot(token: Token) -> Option<usize> {
 impl Shared {
     fn end(&self, slot: usize, result: Ended) {
         let ended = self.calls.borrow_mut().end(slot, result);
-        if let Some((Decider::Column(column, id), result)) = ended {
-            column.end(id, result);
+        match ended {
+            Some((Decider::Column(column, id), result)) => column.end(id, result),
+            Some((Decider::Reader(take, number), result)) => {
+                take.upgrade().into_iter().zip([result]).for_each(|(take, it)| take(number, it))
+            }
+            _ => {}
         }
     }
 
@@ -550,7 +554,7 @@ impl Host for Executor {
             Decider::Function(function) => function.decide(turn),
             Decider::Column(column, id) => column.decide(id, turn),
             Decider::Left => Decision::Keep,
-            Decider::None => unreachable!("it is not hosted"),
+            Decider::None | Decider::Reader(..) => unreachable!("it is not hosted"),
         }
     }
 
@@ -646,7 +650,12 @@ impl Handle {
         drop(column);
     }
 
-    fn push(&self, decider: Decider, (id, operation): (Id, Operation), is_admitted: bool) -> usize {
+    pub(super) fn push(
+        &self,
+        decider: Decider,
+        (id, operation): (Id, Operation),
+        is_admitted: bool,
+    ) -> usize {
         let (&Self { deadline, latest, .. }, mut calls) = (self, self.shared.calls.borrow_mut());
         let slot = calls.open(decider);
         calls.push(calls::Call { slot, id, operation, deadline, latest, is_admitted });

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use super::executor::{Terms, all};
+use super::executor::Terms;
+#[cfg(test)]
+use super::executor::all;
 use crate::client::Cause;
 use crate::error::{Error, Reason};
 use crate::transactions::version::Version;
@@ -90,31 +92,11 @@ impl Held {
         *self = Self::new(self.limit, &self.count.total);
     }
 
-    /// Runs steps that each add a key's value. After a `first` wave, they go in waves that fit the sizes
+    /// Has `run` add the values of so many `keys`, a wave of numbers at a time. After the `first`, they go in waves that fit the sizes
     /// so far, since a value takes memory before it can be counted.
     ///
     /// While those sizes say that the keys hold over twice the limit, large values are only counted. If the keys
-    /// fit after all, their steps run again.
-    pub(super) async fn in_waves<T, E>(
-        &self,
-        first: Option<usize>,
-        steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>> + Clone,
-    ) -> Result<Vec<T>, E> {
-        let Some(first) = first else { return all(steps).await };
-        let mut steps = steps;
-        // Each gives its key's step, as often as that is needed.
-        let starts = Vec::from_iter((0..steps.len()).map(|_| {
-            let start = steps.clone();
-            steps.next();
-            start
-        }));
-        let run = |wave: Vec<usize>| {
-            all(wave.into_iter().map(|key| starts[key].clone().next().expect("it has a step")))
-        };
-        Box::pin(self.sample_and_run((first, starts.len()), run)).await
-    }
-
-    /// The same for so many `keys`, of which `run` takes a wave by their numbers.
+    /// fit after all, they run again.
     pub(super) async fn sample_and_run<T, E, F: Future<Output = Result<Vec<T>, E>>>(
         &self,
         (first, keys): (usize, usize),
@@ -195,7 +177,10 @@ fn keys_that_will_pass_the_limit_are_counted_and_not_kept() {
             most.fetch_max(Arc::strong_count(&kept), Relaxed);
             held.add(&value, 0).map(|()| (key, Some(kept.clone())))
         };
-        let outputs = held.in_waves(Some(FIRST_WAVE), (0..200).map(&read)).now_or_never().unwrap();
+        let outputs = held
+            .sample_and_run((FIRST_WAVE, 200), |it| all(it.into_iter().map(&read)))
+            .now_or_never()
+            .unwrap();
         assert_eq!(outputs.is_ok_and(|all| all.iter().map(|it| it.0).eq(0..200)), fits);
         assert_eq!(most.load(Relaxed), most_kept);
         drop(held);
@@ -218,7 +203,10 @@ fn keys_that_fit_are_seldom_read_twice_though_the_large_ones_come_first() {
             }
             Ok::<_, Error>(key)
         };
-        let outputs = held.in_waves(Some(FIRST_WAVE), (0..keys).map(&read)).now_or_never().unwrap();
+        let outputs = held
+            .sample_and_run((FIRST_WAVE, keys), |it| all(it.into_iter().map(&read)))
+            .now_or_never()
+            .unwrap();
         assert!(outputs.unwrap().into_iter().eq(0..keys));
         assert!(reads.load(Relaxed) <= 30 + most_again, "{reads:?} reads among {keys} keys");
         assert_eq!(held.count.live(), 30_000_000);

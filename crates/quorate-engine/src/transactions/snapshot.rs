@@ -48,7 +48,12 @@ impl Snapshot {
         self.fresh.iter().map(|&index| self.last[index].key)
     }
 
-    /// Its last read pass.
+    /// Its last read pass, which is empty before the first.
+    pub fn last(&self) -> &[Seen] {
+        &self.last
+    }
+
+    /// The same.
     pub fn into_last(self) -> Vec<Seen> {
         self.last
     }

@@ -140,3 +140,32 @@ fn a_wave_of_reads_soon_gives_up_on_keys_that_keep_changing_and_then_at_once() {
     world.pass(SECOND);
     world.wait(client.snapshot(world.deadline(), names("price total"))).unwrap();
 }
+
+/// Each key that changes does so between the first two passes.
+#[test]
+fn a_wave_of_reads_fetches_again_only_the_keys_that_have_changed() {
+    let keys = Vec::from_iter((0..40).map(|key| format!("k{key}"))).join(" ");
+    for changed in ["", "k3 k7"] {
+        let (mut world, client) = warm();
+        world.wait(world.set(&client, &keys, (1, None))).unwrap();
+        world.pass(SECOND);
+        let gets = Rc::new(RefCell::new(0));
+        let own = gets.clone();
+        world.hold(move |_, ask| {
+            *own.borrow_mut() += usize::from(ask == Ask::Get);
+            ask == Ask::Check
+        });
+        let call = client.snapshot(world.deadline(), names(&keys));
+        world.pass(5 * MILLISECOND);
+        changed.split_whitespace().for_each(|key| world.put(key, vec![2]));
+        world.pass(5 * MILLISECOND);
+        let own = gets.clone();
+        world.hold(move |_, ask| {
+            *own.borrow_mut() += usize::from(ask == Ask::Get);
+            false
+        });
+        let seen = world.wait(call).unwrap();
+        let new = seen.iter().filter(|it| it.content.as_ref().unwrap().bytes == [2]).count();
+        assert_eq!((new, gets.take()), (changed.split_whitespace().count(), 40 + new));
+    }
+}

@@ -31,6 +31,7 @@ const PUTTER: usize = 99;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ask {
     Get,
+    Check,
     Clock,
     Prepare,
     /// To save an intent.
@@ -45,7 +46,7 @@ pub enum Ask {
 
 impl Ask {
     pub fn saves(self) -> bool {
-        !matches!(self, Self::Get | Self::Clock | Self::Prepare)
+        !matches!(self, Self::Get | Self::Check | Self::Clock | Self::Prepare)
     }
 }
 
@@ -354,6 +355,7 @@ impl World {
         let top = match running.next() {
             _ if running.writer == PUTTER as u64 => return None,
             Step::Local => return None,
+            Step::Get if running.is_check() => return Some(Ask::Check),
             Step::Get => return Some(Ask::Get),
             Step::Clock => return Some(Ask::Clock),
             Step::Prepare => return Some(Ask::Prepare),

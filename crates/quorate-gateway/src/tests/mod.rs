@@ -166,6 +166,7 @@ struct State {
     usual_fate: Option<Fate>,
     /// Whether it refuses merged writes at once, as if that were too large.
     refuses_merges: bool,
+    reply_room: Option<usize>,
     connections: u64,
     in_flight: usize,
     /// The same, where a merged transaction counts once for each key.
@@ -276,6 +277,10 @@ impl Memory {
 
 impl Store for Memory {
     type Queue = Calls;
+
+    fn reply_room(&self) -> usize {
+        self.0.lock().unwrap().reply_room.unwrap_or(usize::MAX)
+    }
 
     fn queue(&self) -> Calls {
         Calls(self.clone(), FuturesUnordered::new())

@@ -86,6 +86,22 @@ async fn a_wave_counts_a_key_once_however_many_commands_use_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wave_keeps_its_replies_within_what_a_home_can_give() {
+    for (room, most_keys) in [(None, 200..=200), (Some(64 << 10), 32..=64)] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        for key in 0..200 {
+            peer.send(format!("SET {key} {}\n", "v".repeat(1000))).await;
+            peer.first_lines(1).await;
+        }
+        gateway.state().reply_room = room;
+        peer.send(each("GET", 200)).await;
+        peer.first_lines(200).await;
+        assert!(most_keys.contains(&gateway.state().most_keys), "{room:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_of_unknown_outcome_is_ended_before_the_next_command() {
     for (write, fate, started) in [
         ("SET a 1", Fate::Stalled, &["settle", "get"][..]),

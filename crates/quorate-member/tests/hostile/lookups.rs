@@ -242,3 +242,21 @@ fn puts_that_wait_for_stalled_disks_hold_back_no_get() {
         assert_eq!(scene.ended.range(puts + 1..).count() as Token, GETS, "behind {puts} puts");
     }
 }
+
+#[test]
+fn a_check_gives_a_gets_fingerprint_and_fetches_no_value() {
+    let mut wired = crate::wired::Wired::new();
+    let mut read = |put: Option<u8>, operation| {
+        if let Some(byte) = put {
+            wired.perform(1, Operation::put(vec![byte; 10_000]));
+            wired.run(SECOND);
+        }
+        let before = wired.down.carried;
+        wired.submit(1, operation);
+        let source = wired.finish(1).unwrap().source.unwrap();
+        (source.rank.fingerprint, wired.down.carried - before > 10_000)
+    };
+    let (first, is_fetched) = read(Some(1), Operation::Get);
+    assert!(is_fetched && read(None, Operation::Check) == (first, false));
+    assert_ne!(read(Some(1), Operation::Check).0, first);
+}

@@ -1,10 +1,13 @@
 //! Gives the [register](quorate_protocol::register) what a client knows of a group, and notes whom it catches lying.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use super::ballots::UNPROVEN_LEAD;
 use crate::client::Cipher;
 use crate::client::context::Context;
+use crate::client::links::Link;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::{Digest, PublicKey};
@@ -48,10 +51,23 @@ impl<C: Cipher> Context<C> {
             .collect()
     }
 
-    /// The watermark that 2f+1 members have shown for `id`.
-    pub(crate) fn shown_watermark(&mut self, id: &Id) -> Ballot {
-        let watermarks = self.shown_bounds(id).into_iter().map(|(place, it)| (place, it.watermark));
-        self.threshold().reached_by_quorum(watermarks).unwrap_or_default()
+    /// The lowest of the watermarks that 2f+1 members have shown for each of `ids`.
+    pub(crate) fn shown_watermark(&mut self, ids: &[Id]) -> Ballot {
+        let (mut lowest, mut judged) = (Ballot::MAX, BTreeSet::new());
+        for id in ids {
+            let group = self.group_of(id);
+            let set_of =
+                |link: &Link| link.session.as_ref()?.bounds.place_of(id).map(|it| it as u16);
+            // Nearly all keys of a group are in the same sets.
+            if judged.insert((
+                group,
+                self.links.of(group).iter().map(set_of).collect::<SmallVec<[_; 10]>>(),
+            )) {
+                let shown = self.shown_bounds(id).into_iter().map(|(at, it)| (at, it.watermark));
+                lowest = lowest.min(self.threshold().reached_by_quorum(shown).unwrap_or_default());
+            }
+        }
+        lowest
     }
 }
 

@@ -210,7 +210,7 @@ impl<C: Cipher> Context<C> {
     }
 
     /// Gives the `readers` of a key what their read found. The gets whose copies don't fit read again.
-    /// `decider` is the identity write that decided it, if one did.
+    /// `decider` is the identity write that decided it, if one did, or the write that was not fetched.
     pub(crate) fn end_read(
         &mut self,
         readers: &[JobId],

@@ -41,7 +41,9 @@ const SMALL_BATCH: usize = 128;
 const WAITING_PER_FREE_PLACE: usize = 8;
 
 pub(crate) enum Work {
-    Get,
+    Get {
+        needs_value: bool,
+    },
     /// The first of a key's updates, with its size if that is known. Later ones join it, and take no
     /// place of their own.
     Update(RowId, usize),
@@ -52,14 +54,14 @@ impl Work {
     pub(crate) fn bytes(&self) -> usize {
         match self {
             Self::Update(_, size) => *size,
-            Self::Get => 0,
+            Self::Get { .. } => 0,
         }
     }
 
     /// How long it may take once it has begun. Each later round also waits for its batch.
     fn duration(&self, Signal { round_trip, vote_trip, .. }: Signal) -> Micros {
         match self {
-            Self::Get => round_trip,
+            Self::Get { .. } => round_trip,
             Self::Update(..) => 2 * round_trip + vote_trip,
         }
     }
@@ -116,7 +118,7 @@ impl Default for Queue {
 
 impl Queue {
     pub(crate) fn push(&mut self, waiting: Waiting) {
-        if matches!(waiting.work, Work::Get) {
+        if matches!(waiting.work, Work::Get { .. }) {
             return self.reads.push_back(waiting);
         }
         let lane = self.lane(self.bandwidth.load(waiting.work.bytes()));
@@ -435,7 +437,7 @@ impl<C: Cipher> Client<C> {
             let Waiting { job, id, work, .. } = waiting;
             bytes += work.bytes();
             match work {
-                Work::Get => {
+                Work::Get { needs_value } => {
                     admitted_reads += usize::from(is_new);
                     let number = *self.read_numbers.entry(id).or_insert(reads.len());
                     reads.resize_with(reads.len().max(number + 1), || Wanted {
@@ -443,7 +445,7 @@ impl<C: Cipher> Client<C> {
                         readers: Readers::new(),
                         needs_value: false,
                     });
-                    reads[number].needs_value |= is_new || self.cx.jobs.has_caller(job);
+                    reads[number].needs_value |= needs_value;
                     reads[number].readers.push(job);
                 }
                 Work::Update(row, _) if !is_new => updated.push(row),

@@ -18,7 +18,9 @@ use super::waiting::Wait;
 use super::{status, upgrade};
 use crate::client::Cause;
 use crate::client::{Decision, Growth, Operation, Success, Times};
+use crate::composite::column::read_all;
 use crate::composite::executor::{Handle, all};
+use crate::composite::held::Held;
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::transactions::plaintext::{Plaintext, Unlocked};
@@ -27,7 +29,7 @@ use crate::transactions::seen::{Seen, Source};
 use crate::transactions::status::{AttemptId, Copies, State};
 use crate::transactions::version::{Body, Intent, Premise, Stamp, Version};
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 /// How long a call waits before it looks again at a deadline that is in doubt.
@@ -414,16 +416,70 @@ pub(in crate::composite) async fn read_through(
     }
 }
 
+/// What a read has found, unless that is a write of another key than `name`.
+fn of_name(name: &[u8], (found, seen): (Name, Seen)) -> Result<Seen, Error> {
+    let is_own = found.is_none_or(|(space, found)| space == Space::User && found == name);
+    is_own.then_some(seen).ok_or(Error::NotApplied(Reason::Malformed))
+}
+
+/// What a read found, and the fingerprint of its write if the key is unchanged for as long as it has that.
+pub(super) type Marked = (Seen, Option<Fingerprint>);
+
+/// Linearizable reads of the keys with these ids and names, whose values it adds to `held`.
+pub(super) async fn get_all<'a>(
+    handle: &Handle,
+    keys: impl Iterator<Item = (Id, &'a [u8])> + Clone,
+    held: &Held,
+) -> Result<Vec<Marked>, Error> {
+    let (ids, own, wall) =
+        (Vec::from_iter(keys.clone().map(|it| it.0)), held.clone(), handle.now().wall);
+    let take = move |number: usize, read: Success| {
+        let fingerprint = read.source.map(|it| it.rank.fingerprint);
+        let found = Stored::seen_at_once(ids[number], read);
+        found.iter().try_for_each(|(_, seen)| own.add(&seen.version, wall))?;
+        Ok((found, fingerprint))
+    };
+    let reads = read_all(handle, keys.clone().map(|(id, _)| (id, Operation::Get)), take).await?;
+    let (mut marked, mut rest) = (Vec::with_capacity(reads.len()), Vec::new());
+    for (place, ((found, fingerprint), (id, name))) in reads.into_iter().zip(keys).enumerate() {
+        match found {
+            Ok(found) => {
+                let seen = of_name(name, found)?;
+                let lasts =
+                    matches!(seen.source, Source::Plain(_)) && seen.version.deadline().is_none();
+                marked.push(Some((seen, fingerprint.filter(|_| lasts))));
+            }
+            Err(first) => {
+                marked.push(None);
+                rest.push(async move {
+                    let seen = of_name(name, Box::pin(read_through(handle, id, *first)).await?)?;
+                    held.add(&seen.version, handle.now().wall).map(|()| (place, seen))
+                });
+            }
+        }
+    }
+    all(rest).await?.into_iter().for_each(|(place, seen)| marked[place] = Some((seen, None)));
+    Ok(marked.into_iter().map(|it| it.expect("each has been read")).collect())
+}
+
+/// Whether each of these keys still has the write with this fingerprint. It fetches no value.
+pub(super) async fn check_all(
+    handle: &Handle,
+    keys: Vec<(Id, Fingerprint)>,
+) -> Result<Vec<bool>, Error> {
+    let ids = Vec::from_iter(keys.iter().map(|it| it.0));
+    let holds = move |number: usize, read: Success| {
+        Ok(read.source.is_some_and(|it| it.rank.fingerprint == keys[number].1))
+    };
+    read_all(handle, ids.into_iter().map(|id| (id, Operation::Check)), holds).await
+}
+
 /// A linearizable read of the key with this id and name.
 pub(super) async fn get(handle: &Handle, key: Id, name: &[u8]) -> Result<Seen, Error> {
     let first = start_read(handle, (key, Role::Caller)).await?;
-    let own = |(found, seen): (Name, Seen)| {
-        let is_own = found.is_none_or(|(space, found)| space == Space::User && found == name);
-        is_own.then_some(seen).ok_or(Error::NotApplied(Reason::Malformed))
-    };
     let rest = match Stored::seen_at_once(key, first) {
-        Ok(found) => return own(found),
+        Ok(found) => return of_name(name, found),
         Err(first) => Box::pin(read_through(handle, key, *first)),
     };
-    own(rest.await?)
+    of_name(name, rest.await?)
 }

@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::TryFutureExt;
 
+use super::reading::Marked;
 use super::scheduler::{self, Claim, Shown};
 use super::{Declared, MAX_TRANSACTION_KEYS, reading};
 use crate::client::{Cause, Operation};
@@ -24,11 +25,12 @@ use crate::error::Error;
 use crate::transactions::seen::{self, is_unchanged};
 use crate::transactions::snapshot::{Outset, Snapshot};
 use crate::transactions::version::Version;
-use quorate_protocol::record::{self, Id};
+use quorate_protocol::record::{self, Fingerprint, Id};
 
 /// After this many passes that differ from the one before, a writer locks the keys.
 pub(super) const OPTIMISTIC_PASSES: u32 = 2;
-/// Keys that have changed are read by themselves if they are at most one in this many.
+/// Keys that have changed are read by themselves if they are at most one in this many. So few keys are
+/// fetched again without a check, which would cost them a round if one has changed.
 const FEW: usize = 16;
 
 /// What a key was found to hold.
@@ -87,11 +89,46 @@ pub(super) fn keys_of<'a>(handle: &Handle, names: &'a [Vec<u8>]) -> Vec<Key<'a>>
 
 pub(super) async fn get_all(handle: &Handle, keys: &[Key<'_>]) -> Result<Vec<seen::Seen>, Error> {
     let held = handle.with(|it| Held::new(handle.terms.max_held, &it.held));
-    let get = async |&(id, name): &Key| {
-        let seen = reading::get(handle, id, name).await?;
-        held.add(&seen.version, handle.now().wall).map(|()| seen)
+    Ok(get_marked(handle, keys, &held).await?.into_iter().map(|(seen, _)| seen).collect())
+}
+
+async fn get_marked(handle: &Handle, keys: &[Key<'_>], held: &Held) -> Result<Vec<Marked>, Error> {
+    let Some(first) = handle.terms.first_wave(keys.len()) else {
+        return reading::get_all(handle, keys.iter().copied(), held).await;
     };
-    held.in_waves(handle.terms.first_wave(keys.len()), keys.iter().map(get)).await
+    let wave = async |places: Vec<usize>| {
+        reading::get_all(handle, places.iter().map(|&place| keys[place]), held).await
+    };
+    Box::pin(held.sample_and_run((first, keys.len()), wave)).await
+}
+
+/// Reads the keys, and replaces the `marks` of their `last` reads. Of many keys, it fetches only those that have changed.
+async fn pass(
+    handle: &Handle,
+    keys: &[Key<'_>],
+    (last, marks): (&[seen::Seen], &mut [Option<Fingerprint>]),
+) -> Result<Vec<seen::Seen>, Error> {
+    let held = handle.with(|it| Held::new(handle.terms.max_held, &it.held));
+    let marked = Vec::from_iter((0..keys.len()).filter_map(|at| Some((at, marks[at]?))));
+    let mut is_kept = vec![false; keys.len()];
+    if marked.len() > FEW {
+        let checks = marked.iter().map(|&(at, mark)| (keys[at].0, mark)).collect();
+        for (&(at, _), holds) in marked.iter().zip(reading::check_all(handle, checks).await?) {
+            is_kept[at] = holds;
+            holds.then(|| held.add(&last[at].version, handle.now().wall)).transpose()?;
+        }
+    }
+    let others = Vec::from_iter((0..keys.len()).filter(|&at| !is_kept[at]).map(|at| keys[at]));
+    let mut reads = get_marked(handle, &others, &held).await?.into_iter();
+    let read = |at: usize| match is_kept[at] {
+        true => last[at].clone(),
+        false => {
+            let (seen, mark) = reads.next().expect("each of the others has been read");
+            marks[at] = mark;
+            seen
+        }
+    };
+    Ok((0..keys.len()).map(read).collect())
 }
 
 /// Equal contents would not show that a key has held still, since a transfer may have been made and
@@ -108,12 +145,9 @@ pub(super) async fn back_off(handle: &Handle, passes: u32) -> Result<(), Error> 
 
 /// What the client knows before it reads `keys`, which takes no round.
 async fn outset(handle: &Handle, keys: &[Key<'_>]) -> Result<Outset, Error> {
-    let ask =
-        |&(id, _): &Key| handle.start(id, Operation::Admitted(Box::new(Operation::Watermark)));
-    let mut watermarks = Vec::with_capacity(keys.len());
-    for asked in Vec::from_iter(keys.iter().map(ask)) {
-        watermarks.push(asked.await?.ballot.unwrap_or_default());
-    }
+    let ask = Operation::Watermark(keys.iter().map(|key| key.0).collect());
+    let asked = handle.start(Id([0; _]), Operation::Admitted(ask.into())).await?;
+    let watermarks = vec![asked.ballot.unwrap_or_default(); keys.len()];
     Ok(Outset { watermarks, copies: handle.with(|it| it.statuses.copies.clone()), time: 0 })
 }
 
@@ -130,9 +164,11 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
         return Err(Cause::Locked.into());
     }
     let (outset, mut snapshot) = (outset(handle, keys).await?, Snapshot::default());
+    let mut marks = vec![None; keys.len()];
     // That is enough unless several keys keep changing.
     for _ in 0..3 {
-        if let Some(found) = snapshot.add(&outset, get_all(handle, keys).await?) {
+        let found = pass(handle, keys, (snapshot.last(), &mut marks)).await?;
+        if let Some(found) = snapshot.add(&outset, found) {
             return Ok(found.into_iter().map(Shown::from).collect());
         }
     }

@@ -12,10 +12,11 @@ use quorate_engine::client::{
 };
 use quorate_engine::transactions::plaintext::Plaintext;
 use quorate_protocol::certificate::Certificate;
+use quorate_protocol::crypto::{Digest, HashDomain};
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::write::{self, HashedWrite, Header};
-use quorate_protocol::record::{Id, Key, Namespace};
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::register::{Parent, Purpose};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::Refusal;
@@ -113,12 +114,16 @@ pub enum Step<'a> {
 impl Running {
     pub fn next(&self) -> Step<'_> {
         match (&self.operation, &self.stage) {
-            (Operation::Get | Operation::Peek, _) => Step::Get,
+            (Operation::Get | Operation::Peek | Operation::Check, _) => Step::Get,
             (Operation::Clock(_), _) => Step::Clock,
             (_, Stage::Preparing) => Step::Prepare,
             (_, Stage::Sent(_, top, _)) => Step::Accept(top),
             _ => Step::Local,
         }
+    }
+
+    pub fn is_check(&self) -> bool {
+        matches!(self.operation, Operation::Check)
     }
 
     /// The moment from which the clocks that it asks for may be.
@@ -302,17 +307,18 @@ impl Registers {
     ) -> Result<Success, Cause> {
         let mut success = Success { times, ..Success::default() };
         match running.operation {
-            Operation::Get | Operation::Peek => {
+            Operation::Get | Operation::Peek | Operation::Check => {
                 let top = self.top(running.id);
+                let fingerprint = Fingerprint(Digest::of(HashDomain::Write, &top.ballot).0);
                 success.source = Some(Source {
                     ancestors: [0; _],
                     is_decided: true,
-                    rank: Rank { ballot: top.ballot, ..Rank::ABSENT },
+                    rank: Rank { ballot: top.ballot, fingerprint },
                     origin: top.origin,
                     watermark: self.watermark,
                     missing_under: top.plaintext.is_none().then_some(self.horizon),
                 });
-                success.found = top.plaintext.map(Vec::from);
+                success.found = top.plaintext.filter(|_| !running.is_check()).map(Vec::from);
             }
             Operation::Clock(_) => _ = times.ok_or(SKEW)?,
             Operation::Wake => self.wake(running.writer, running.id),
@@ -320,7 +326,7 @@ impl Registers {
                 let lead = self.leads.get(&running.writer).unwrap_or(&0);
                 success.ballot = Some(Ballot::at(Era::FIRST, now.wall + lead));
             }
-            Operation::Watermark => success.ballot = Some(self.watermark),
+            Operation::Watermark(_) => success.ballot = Some(self.watermark),
             Operation::CheckRoom if self.is_full => return Err(NO_ROOM),
             Operation::CheckRoom => {}
             _ => unreachable!("no composite operation starts it"),

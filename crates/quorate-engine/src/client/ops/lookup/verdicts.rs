@@ -103,7 +103,9 @@ impl Lookup {
             cx.jobs.tell(self.readers[number][0], News::Agreed(agreed, read, view.witnesses));
         } else {
             cx.counters.count_read(1 + usize::from(cx.jobs.has_looked(&self.readers[number])));
-            cx.end_read(&self.readers[number], key.id, (&read, None), view.times);
+            let unread =
+                read.write.is_none().then_some(Rank { fingerprint: agreed, ..Rank::ABSENT });
+            cx.end_read(&self.readers[number], key.id, (&read, unread), view.times);
         }
         Verdict::Settled
     }
