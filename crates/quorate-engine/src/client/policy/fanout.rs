@@ -13,9 +13,12 @@ use quorate_protocol::time::{MILLISECOND, Micros};
 const KEYS_PER_DISAGREEMENT: usize = 8;
 /// About the time that the client and the members spend on a prepare that goes on alone.
 const COST_OF_LEAVING: Micros = 100;
-/// After a lookup that needed every member, all are asked for this many times the usual wait. A liar
+/// After a member has failed a lookup, all are asked for this many times the usual wait. A liar
 /// can then add a round to only a small share of the lookups.
 const WAITS_OF_CAUTION: Micros = 8;
+/// Honest members are split whenever a lookup meets a commit of hot keys, and the others are then asked at once. So splits
+/// call for caution only if they have lately come in over one lookup in so many, and so many more than that.
+const TOLERATED_SPLITS: (u32, u32) = (8, 3);
 /// One such lookup in this many goes to every member anyway, which keeps their delays known.
 const SURVEY_EVERY: u32 = 16;
 
@@ -37,6 +40,8 @@ impl<C: Cipher> Context<C> {
 pub(crate) struct Fanout {
     wide_until: Micros,
     since_survey: u32,
+    /// How many lookups must yet agree, to make up for those that were split.
+    owed: u32,
 }
 
 impl Fanout {
@@ -46,9 +51,19 @@ impl Fanout {
         self.since_survey > 0 && now >= self.wide_until
     }
 
-    /// Notes that the best 2f+1 were not enough for a lookup. `hedge` is the group's usual wait.
+    /// Notes that one of the best 2f+1 has failed a lookup. `hedge` is the group's usual wait.
     pub(crate) fn fell_short(&mut self, now: Micros, hedge: Micros) {
         self.wide_until = now + WAITS_OF_CAUTION * hedge;
+    }
+
+    /// Notes whether the best 2f+1 were split on a lookup that they have all answered.
+    pub(crate) fn compared(&mut self, is_split: bool, now: Micros, hedge: Micros) {
+        let (every, more) = TOLERATED_SPLITS;
+        self.owed = if is_split { self.owed + every } else { self.owed }.saturating_sub(1);
+        if self.owed > every * more {
+            self.owed = every * more;
+            self.fell_short(now, hedge);
+        }
     }
 }
 
@@ -68,4 +83,16 @@ pub(crate) fn patience(open: usize, keys: usize) -> Option<Micros> {
 /// Whether a member that differs from the others on so many of `keys` is of no use among the best.
 pub(crate) fn is_dissenter(disagreements: usize, keys: usize) -> bool {
     keys >= FEWEST_TO_JUDGE && 2 * disagreements > keys
+}
+
+#[test]
+fn only_frequent_splits_have_every_member_asked() {
+    for (every, expected) in [(20, 1500), (9, 1500), (4, 0)] {
+        let mut fanout = Fanout::default();
+        let narrow = (0..3200).filter(|&now| {
+            fanout.compared(now % every == 0, now, 10);
+            fanout.next_is_narrow(now) && now >= 1600
+        });
+        assert_eq!(narrow.count(), expected, "{every}");
+    }
 }

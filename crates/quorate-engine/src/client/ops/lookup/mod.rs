@@ -277,22 +277,27 @@ impl Lookup {
         let failed: SmallVec<[usize; 10]> = self.best.iter().copied().filter(has_failed).collect();
         if failed.is_empty() {
             let (Some(counts), keys) = (self.disagreements(), self.asked.len()) else { return };
-            if !counts.iter().any(|count| is_too_split(*count, keys)) {
+            let is_split = counts.iter().any(|count| is_too_split(*count, keys));
+            let group = cx.group(round.group);
+            group.fanout.compared(is_split, now, group.ranking.hedge());
+            if !is_split {
                 return self.best.clear();
             }
             // One that differs from both of its neighbours gives way to another.
-            let group = cx.group(round.group);
             for (at, before) in
                 counts.iter().enumerate().map(|(at, it)| ((at + 1) % counts.len(), it))
             {
                 if is_dissenter(counts[at].min(*before), keys) {
                     group.links[self.best[at]].score.failed_values(1, 1, group.ranking.slack);
+                    group.fanout.fell_short(now, group.ranking.hedge());
                 }
             }
         }
         others.retain(|place| !self.best.contains(place));
         let group = cx.group(round.group);
-        group.fanout.fell_short(now, group.ranking.hedge());
+        if !failed.is_empty() {
+            group.fanout.fell_short(now, group.ranking.hedge());
+        }
         for (&place, other) in failed.iter().zip(others) {
             self.shares.swap(place, other);
             group.links[place].score.failed_values(1, 1, group.ranking.slack);
