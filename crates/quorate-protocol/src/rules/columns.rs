@@ -33,10 +33,19 @@ pub fn tally(faults: Faults, columns: &[(usize, &[Fingerprint])], number: usize)
     Tally::Short(least)
 }
 
-/// Hashes a write, if it is the one of `key` that has the `agreed` fingerprint.
+/// Hashes each write, if it is the one of its key that has the agreed fingerprint.
+pub fn match_all<'a>(
+    shown: impl Iterator<Item = (Key, &'a Write, Fingerprint)> + Clone,
+) -> impl Iterator<Item = Option<HashedWrite>> {
+    let hashed = HashedWrite::all(shown.clone().map(|(key, write, _)| (key, write.clone())));
+    hashed.into_iter().zip(shown).map(|(hashed, (_, write, agreed))| {
+        (write.is_well_formed() && hashed.rank().fingerprint == agreed).then_some(hashed)
+    })
+}
+
+/// The same for one.
 pub fn matches(key: Key, write: &Write, agreed: Fingerprint) -> Option<HashedWrite> {
-    let write = write.is_well_formed().then(|| HashedWrite::new(key, write.clone()))?;
-    (write.rank().fingerprint == agreed).then_some(write)
+    match_all([(key, write, agreed)].into_iter()).next()?
 }
 
 #[cfg(test)]

@@ -89,10 +89,10 @@ fn named_by(count: usize, bitmaps: impl IntoIterator<Item = Bitmap>) -> Bitmap {
 
 /// Takes pairs of a member and a value. A member counts with its highest.
 fn reached_by<T: Ord>(count: usize, shown: impl IntoIterator<Item = (usize, T)>) -> Option<T> {
-    let mut shown = Vec::from_iter(shown);
+    let mut shown = SmallVec::<[_; 10]>::from_iter(shown);
     shown.sort_unstable_by(|a, b| b.cmp(a));
     shown.dedup_by_key(|(member, _)| *member);
-    let mut values = Vec::from_iter(shown.into_iter().map(|(_, value)| value));
+    let mut values = SmallVec::<[_; 10]>::from_iter(shown.into_iter().map(|(_, value)| value));
     values.sort_unstable();
     values.into_iter().nth_back(count - 1)
 }

@@ -335,14 +335,34 @@ impl Proposer {
     /// # Panics
     /// If no offer stands.
     pub fn write(&mut self, cx: &impl Context, draft: Draft, purpose: Purpose, out: &mut Steps) {
-        let Draft { ciphertext, discard, flags } = draft;
+        let (flags, (key, write)) = (draft.flags, self.unhashed(draft));
+        self.write_hashed(cx, (HashedWrite::new(key, write), flags), purpose, out);
+    }
+
+    /// The first half of that, for a driver that hashes many calls' writes together.
+    pub fn unhashed(&self, Draft { ciphertext, discard, .. }: Draft) -> (Key, Write) {
+        let Phase::Offered(Base { trail, .. }) = &self.phase else {
+            panic!("a write answers an offer")
+        };
+        let header =
+            Header { ballot: self.ballot(), discard, trail: trail.clone(), ..Header::default() };
+        (*self.known.key(), Write { header, ciphertext })
+    }
+
+    /// The second half.
+    pub fn write_hashed(
+        &mut self,
+        cx: &impl Context,
+        (write, flags): (HashedWrite, Flags),
+        purpose: Purpose,
+        out: &mut Steps,
+    ) {
         let may_be_blind = (self.goal, purpose) == (Goal::Overwrite, Purpose::Effect);
         assert!(may_be_blind || !flags.is_blind, "only a caller's overwrite may absorb another");
-        let trail = self.take_offer().trail;
-        let header = Header { ballot: self.ballot(), discard, trail, ..Header::default() };
-        let write =
-            HashedWrite::new(*self.known.key(), Write { header, ciphertext }).with_flags(flags, cx);
-        let write = Arc::new(write);
+        let (offer, header) = (self.take_offer(), write.header());
+        let is_own = (write.key(), header.ballot) == (self.known.key(), self.ballot());
+        assert!(is_own && header.trail == offer.trail, "it was made for this offer");
+        let write = Arc::new(write.with_flags(flags, cx));
         if purpose == Purpose::Effect {
             self.recovery.add(Own::Made(write.clone()));
         }

@@ -12,7 +12,7 @@ use crate::client::ops::writes::STRIDE;
 use crate::client::policy::inflow::LARGE_VALUE;
 use crate::client::{Cipher, Times};
 use quorate_protocol::formats::ballot::{Ballot, Rank};
-use quorate_protocol::formats::write::Flags;
+use quorate_protocol::formats::write::{Flags, HashedWrite, Write};
 use quorate_protocol::prefetch::prefetch;
 use quorate_protocol::record::Fingerprint;
 use quorate_protocol::register::{Context as _, Read, Witnesses};
@@ -61,10 +61,10 @@ impl Lookup {
         &self,
         cx: &mut Context<impl Cipher>,
         view: &mut View,
-        number: usize,
+        (number, tally, of_source): (usize, Tally, Option<HashedWrite>),
     ) -> Verdict {
         let key = cx.key_of(self.asked.reads[number]);
-        let agreed = match columns::tally(cx.threshold(), &view.columns, number) {
+        let agreed = match tally {
             Tally::Agreed(fingerprint) => fingerprint,
             Tally::Short(by) if by <= view.awaited.len() => return Verdict::Wait,
             Tally::Short(_) => return Verdict::Leave,
@@ -81,13 +81,12 @@ impl Lookup {
             Read { write: None, watermark: view.watermark, missing_under: None }
         } else {
             let source = self.source(number);
-            let mut places =
-                source.into_iter().chain(view.places().filter(|&it| Some(it) != source));
             let shown = |place| match self.cell(place, number)? {
                 Cell::Value(write) => columns::matches(key, write, agreed),
                 Cell::Deferred => None,
             };
-            match places.find_map(|place| Some((place, shown(place)?))) {
+            let mut others = view.places().filter(|&it| Some(it) != source);
+            match source.zip(of_source).or_else(|| others.find_map(|it| Some((it, shown(it)?)))) {
                 Some((place, write)) => {
                     if write.ciphertext().len() > LARGE_VALUE {
                         cx.link(cx.group_of(&key.id), place).gave_large_at = Some(cx.now.steady);
@@ -157,18 +156,11 @@ impl Lookup {
         }
     }
 
-    /// A hint that these keys are about to be judged.
-    fn prefetch(&self, cx: &Context<impl Cipher>, numbers: impl Iterator<Item = usize>) {
-        let mut cells = SmallVec::<[_; STRIDE]>::new();
-        for number in numbers {
-            cx.jobs.prefetch(self.readers[number][0]);
-            cells.extend(self.source(number).and_then(|place| self.cell(place, number)));
-        }
-        for cell in cells {
-            if let Cell::Value(write) = cell {
-                prefetch(&write.ciphertext[..write.ciphertext.len().min(PREFETCHED_BYTES)]);
-            }
-        }
+    /// The value of a key's source, if the members have agreed on a fingerprint for it to match.
+    fn offered(&self, number: usize, tally: Tally) -> Option<(&Write, Fingerprint)> {
+        let Tally::Agreed(agreed) = tally else { return None };
+        let Cell::Value(write) = self.cell(self.source(number)?, number)? else { return None };
+        Some((write, agreed))
     }
 
     /// Gives a verdict on each of the keys with these numbers that is still open.
@@ -201,11 +193,30 @@ impl Lookup {
             absent: None,
         };
         let mut verdicts = Vec::with_capacity(self.open_count.min(numbers.len()));
-        for numbers in numbers.chunks(STRIDE) {
-            let open = numbers.iter().map(|&number| usize::from(number));
-            let open = open.filter(|&number| !self.readers[number].is_empty());
-            self.prefetch(cx, open.clone());
-            verdicts.extend(open.map(|number| (number, self.settle_read(cx, &mut view, number))));
+        let open = numbers.iter().map(|&number| usize::from(number));
+        let mut open = open.filter(|&number| !self.readers[number].is_empty());
+        loop {
+            let tally = |number| (number, columns::tally(cx.threshold(), &view.columns, number));
+            let stride = SmallVec::<[_; STRIDE]>::from_iter(open.by_ref().take(STRIDE).map(tally));
+            if stride.is_empty() {
+                break;
+            }
+            let (mut places, mut values) =
+                (SmallVec::<[_; STRIDE]>::new(), SmallVec::<[_; STRIDE]>::new());
+            for &(number, tally) in &stride {
+                cx.jobs.prefetch(self.readers[number][0]);
+                let Some((write, agreed)) = self.offered(number, tally) else { continue };
+                prefetch(&write.ciphertext[..write.ciphertext.len().min(PREFETCHED_BYTES)]);
+                places.push(number);
+                values.push((cx.key_of(self.asked.reads[number]), write, agreed));
+            }
+            let mut matched = columns::match_all(values.iter().copied());
+            let mut places = places.into_iter().peekable();
+            for (number, tally) in stride {
+                let of_source = places.next_if_eq(&number).and_then(|_| matched.next()?);
+                verdicts
+                    .push((number, self.settle_read(cx, &mut view, (number, tally, of_source))));
+            }
         }
         verdicts
     }

@@ -17,15 +17,15 @@ use crate::client::jobs::{JobId, Jobs, News};
 use crate::client::ops::lookup::Leaver;
 use crate::client::ops::round::Round;
 use crate::client::policy::copies::Copies;
-use crate::client::{Cause, Cipher};
+use crate::client::{Cause, Cipher, Replacement};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::messages::{self, Ask, Prepare, Shown, Tell, Verdict};
-use quorate_protocol::formats::write::{HashedWrite, Link};
+use quorate_protocol::formats::write::{HashedWrite, Link, Write};
 use quorate_protocol::map::GroupId;
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Id, Key};
 use quorate_protocol::register::{
-    Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, Steps, To, WriteStep,
+    Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Steps, To, WriteStep,
 };
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::{Refusal, Request, RequestId};
@@ -430,15 +430,25 @@ impl Call {
             .for_each(|(place, bounds, shown)| self.promised(cx, place, bounds, shown));
     }
 
+    /// The write that would answer the offer with this draft.
+    pub(super) fn unhashed(&self, draft: Draft) -> (Key, Write) {
+        self.proposer.unhashed(draft)
+    }
+
     /// Answers the offer with a new write.
     pub(super) fn write(
         &mut self,
         cx: &mut Context<impl Cipher>,
-        (draft, purpose): (Draft, Purpose),
+        (write, Replacement { flags, purpose, .. }): (HashedWrite, &Replacement),
         needs_consent: bool,
     ) {
         self.offer = None;
-        self.proposer.write(&cx.evidence(self.group), draft, purpose, &mut self.steps);
+        self.proposer.write_hashed(
+            &cx.evidence(self.group),
+            (write, *flags),
+            *purpose,
+            &mut self.steps,
+        );
         if let (Some(WriteStep::Propose(write)), true) = (self.steps.last(), needs_consent) {
             self.withheld = Some(write.clone());
         }

@@ -43,8 +43,9 @@ use crate::client::policy::bandwidth::LARGE;
 use crate::client::{Cause, Cipher, Client, Found, Host, Replacement, Saved, Times};
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::messages::{Shown, Tell};
+use quorate_protocol::formats::write::{HashedWrite, Write};
 use quorate_protocol::map::GroupId;
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Id, Key};
 use quorate_protocol::register::{Goal, KeptPromise, Outcome, Parent, Purpose, Read};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::{RequestId, Shortage};
@@ -158,9 +159,15 @@ impl<C: Cipher> Client<C> {
                 Stop::Ended => self.end_writes(row),
             }
         }
+        if drafts.is_empty() {
+            return;
+        }
         self.cx.cipher.expect(drafts.len());
-        for (row, replacement) in drafts {
-            self.rows.get_mut(row).expect("it has a call").write(&mut self.cx, replacement);
+        let sealed = drafts.iter().map(|(row, replacement)| {
+            self.rows.get(*row).expect("it has a call").seal(&mut self.cx, replacement)
+        });
+        for (write, (row, replacement)) in HashedWrite::all(sealed).into_iter().zip(&drafts) {
+            self.rows.get_mut(*row).expect("it has a call").write(&mut self.cx, write, replacement);
         }
     }
 }
@@ -580,12 +587,22 @@ impl Writes {
         Ok(None)
     }
 
-    fn write(&mut self, cx: &mut Context<impl Cipher>, replacement: Replacement) {
+    fn seal(&self, cx: &mut Context<impl Cipher>, replacement: &Replacement) -> (Key, Write) {
+        let call = &self.running.as_ref().expect("a call has made an offer").call;
+        let parent = call.offer.as_ref().expect("an offer stands");
+        call.unhashed(cx.seal(self.id, parent.ballot, replacement))
+    }
+
+    /// Takes what it has [sealed](Self::seal).
+    fn write(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        write: HashedWrite,
+        replacement: &Replacement,
+    ) {
         let running = self.running.as_mut().expect("a call has made an offer");
-        let parent = running.call.offer.as_ref().expect("an offer stands");
-        let draft = cx.seal(self.id, parent.ballot, &replacement);
         let needs_consent = self.entries.merged().iter().any(Entry::must_consent);
-        running.call.write(cx, (draft, replacement.purpose), needs_consent);
+        running.call.write(cx, (write, replacement), needs_consent);
         if replacement.purpose == Purpose::Effect {
             let effects =
                 self.entries.merged().iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
@@ -600,7 +617,11 @@ impl Writes {
     fn repeat(&mut self, cx: &mut Context<impl Cipher>) {
         let call = self.call().expect("a call has made an offer");
         match call.offer.as_ref().and_then(|parent| Some((parent.missing_under?, parent.ballot))) {
-            Some((horizon, ballot)) => self.write(cx, placeholder(horizon, ballot, cx.now.wall)),
+            Some((horizon, ballot)) => {
+                let placeholder = placeholder(horizon, ballot, cx.now.wall);
+                let (key, write) = self.seal(cx, &placeholder);
+                self.write(cx, HashedWrite::new(key, write), &placeholder);
+            }
             None => call.repeat(cx),
         }
     }
