@@ -46,7 +46,7 @@ Nor does `bench/main-job`, whose open loop sends on a timer of 1 ms and so comes
 |---|---|
 | An event loop of its own, with connections in a slab | It would spare about five lines a turn, which are tokio's task and readiness, and could prefetch the next connection. The estimate is 1 to 2 µs |
 | `io_uring` | Entering the kernel and finding the descriptor are under a tenth of the kernel's part. The rest is TCP on cold sockets |
-| `SCHED_BATCH`, so that the client's thread can wake many callers before one preempts it | Two runs of payments took 7% and 10% less in the gateway. Two of the wallet took 4% less and 24% more. It needs a quiet machine |
+| `SCHED_BATCH`, so that the client's thread can wake many callers before one preempts it | On crowded cores, two runs of payments took 7% and 10% less in the gateway. On quiet ones, a gateway with it and one without, in the same cluster, were within 1% under the wallet |
 | Counting commands for the metrics in runs | 2% of this thread under pipelined gets |
 
 ## What stands between this and the floor
@@ -54,3 +54,12 @@ Nor does `bench/main-job`, whose open loop sends on a timer of 1 ms and so comes
 The kernel takes more than half of the thread, and is the floor. Outside it, what remains is still the first touch of each allocation: the task, its watch, its socket's readiness, the input's header and its seat at the hub.
 A pipelined get takes this thread about 2 µs. A third of that is the library's queue and the key's id, and a tenth is copies into rings that have left the cache.
 A payment takes it 137 µs of 2,150, and the thread of the links 94. Their largest line is context switches, at 10% and 16%.
+
+On quiet cores, the unpipelined wallet takes a gateway 37 µs, against a target of 20. These are the parts of one profiled run, which took 43.
+
+| µs a call | In the kernel | Outside it |
+|---|---|---|
+| The serving threads | 14 | 11 |
+| The client's thread | 3.8 | 13.5 |
+
+The kernel alone takes nearly all of the target, and no idea above would save more than 2 µs.

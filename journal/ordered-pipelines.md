@@ -110,10 +110,36 @@ The last two were also measured together. These are the times of one pipeline at
 
 Beside three liars at f = 3, with 8,192 callers, ordered pipelines did 0.34 of the unordered `SET`s a CPU-second, and 0.52 of the wallet's calls. Both failed calls there, on the 1.3 cores that they got: a closed loop must, once its callers over its rate pass the timeout.
 
-**Bulk reads are still short of their target of 0.9.** A wave of keys that have been idle for about ten seconds takes one pass, and costs the gateway 12 µs a key in place of 8. The snapshot has a future for each key, and copies each value three times.
-For newer keys no watermark has passed the write, so it takes two passes, and the rate is 0.4.
+**A shared connection whose transactions take 1,100 ms** still fails nearly all of them, where an unordered one serves an eighth. The first write that times out takes those behind it along, and must.
 
-One idea would spare that pass, and has not been modelled. If the same 2f+1 members answer one lookup alike, each from one instant, they seem to show a snapshot. A write that was saved before another began is on an honest one of them, and that shows the later write too.
+## Bulk reads
+
+A wave of keys that have been idle for about ten seconds takes one pass. For newer keys no watermark has passed the write, so it takes two. Each pass had a future for each key and fetched every value, and each key's watermark was an operation.
+
+Now a pass is one column, and one operation gives the lowest watermark of all its groups. The second pass *checks* its keys: a check is a get that asks for no value, and a key is fetched again only if its fingerprint differs.
+Sixteen keys or fewer are fetched at once, since a changed one would cost them a round.
+
+These are single runs of pipelined gets of fresh keys, at f = 3 beside three liars, in builds without LTO.
+
+| | Gets a CPU-second | The gateway's µs | Bytes |
+|---|---|---|---|
+| Before | 33,800 | 16.4 | 1,838 |
+| After | 57,500 | 8.9 | 1,358 |
+| Unordered | 76,000 | | |
+
+Another sitting gave 44,600 against 85,500. So the ratio is 0.52 to 0.75, and **short of its target of 0.9**.
+
+One idea would spare the second pass, and has not been modelled. If the same 2f+1 members answer one lookup alike, each from one instant, they seem to show a snapshot. A write that was saved before another began is on an honest one of them, and that shows the later write too.
 It would not cover several groups.
 
-**A shared connection whose transactions take 1,100 ms** still fails nearly all of them, where an unordered one serves an eighth. The first write that times out takes those behind it along, and must.
+## Where it stands
+
+With those changes and [those to large attempts](large-attempts.md), ordered pipelines do these shares of the unordered work for a CPU-second. Each is one run on eight quiet cores, and no call failed.
+
+| Load | `bench/main-job` | 1,024 callers on 64 connections |
+|---|---|---|
+| `SET` | 0.41 | 0.47 |
+| `GET` of fresh keys | 0.52 to 0.75 | 0.49 |
+| The wallet's mix | About 0.5 | 0.33 |
+
+A wave of `SET`s still writes each key twice, and waves that share a key run one after the other. Over 200,000 keys nearly all large waves do, which held those runs to about 20,000 a second.

@@ -42,6 +42,18 @@ Counters in the driver showed up to 12,000 single prepares for 22,000 puts on un
 If the liars answered first and one honest member was a little late, every key left its column, asked each missing member again, and then waited for the same late member at ten times the cost.
 A column of prepares now waits 100 µs longer for each key that is still open, which is about what leaving costs, while an eighth of its keys are.
 
+### Honest splits
+
+Any lookup on which the best 2f+1 differed had every member asked for the next eight waits. But honest members differ whenever a lookup meets a commit of hot keys, so under the wallet's mix most lookups were wide.
+Now only a member that fails, one that differs from both neighbours, or splits in over one lookup in eight call for that caution.
+
+On four groups, with 1,000 unpipelined connections, narrow lookups rose from 38% to 90%, and lookups' requests fell by 18%. One pair of runs gave 4,714 and 5,272 calls a CPU-second, and the light wallet 3,019 and 3,070.
+On one group no gain could be told from noise, and second looks rose from 11,000 to 18,000.
+
+### Hashing in lanes
+
+A column's values are checked together against their fingerprints, and a stride's new writes are hashed together. By the shares of two profiles, that took a `SET`'s hashing from 1.6 to about 1.1 µs. It was not timed by itself.
+
 ## What was turned down
 
 | Idea | Why not |
