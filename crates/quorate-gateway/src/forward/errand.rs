@@ -10,13 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use quorate_client::Id;
 use quorate_client::keys::Role;
 use quorate_engine::composite::Effect;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::homes::{Kind, Route};
+use super::homes::{Kind, Leader, Route};
 use super::link::Sent;
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::budget::Reservation;
@@ -69,7 +68,7 @@ pub(super) struct Errand {
 /// An errand's stay at one home.
 struct Trip {
     /// The key by which it was routed.
-    key: Id,
+    key: Leader,
     caller: Caller,
     sent: Sent,
 }
@@ -143,10 +142,12 @@ impl Errand {
         ));
         let (timeout, mut moved) = (homes.settings.timeout, None);
         while moved.is_none() && Instant::now() + timeout / 2 < self.deadline {
-            if let Ok(found) = timeout_at(Instant::now() + timeout / 4, &mut run).await {
+            if let Ok(found) = timeout_at(Instant::now() + timeout / 8, &mut run).await {
                 return Ok(found);
             }
-            moved = self.route(&homes).filter(|route| route.is_hot && transaction.pack().is_some());
+            moved = self
+                .route(&homes)
+                .filter(|route| route.hot.is_some() && transaction.pack().is_some());
         }
         let Some(route) = moved else { return Ok(run.await) };
         recall.cancel();
@@ -179,7 +180,7 @@ impl Errand {
     fn set_out(
         &self,
         homes: &Homes,
-        Route { key, is_hot, link }: Route,
+        Route { key, hot, link }: Route,
         latest: Instant,
     ) -> Option<Trip> {
         let (work, judge, room) = match &self.operation {
@@ -197,11 +198,7 @@ impl Errand {
         let caller = judge.caller()?.clone();
         // Reads alone keep no key hot.
         let is_read = matches!(&self.operation, Operation::Call(call, _) if !call.may_write());
-        let job = Job::Write {
-            hot: (is_hot && !is_read).then_some(key),
-            caller: caller.describe(),
-            work,
-        };
+        let job = Job::Write { hot: hot.filter(|_| !is_read), caller: caller.describe(), work };
         let assent = Assent { caller: caller.clone(), latest, room, given: None };
         homes.sent.inc();
         Some(Trip { key, caller, sent: link.run(job, self.deadline, Some(assent)) })
@@ -238,7 +235,8 @@ impl Errand {
                 }
                 (Finish::Declined | Finish::Unsupported, _) => {
                     let is_update = !matches!(self.operation, Operation::Call(..));
-                    homes.with_hot(|keys| keys.get(key).map(|key| key.is_declined |= is_update));
+                    let id = homes.settings.client().id(&self.key);
+                    homes.with_hot(|keys| keys.get(id).map(|key| key.is_declined |= is_update));
                     return if has_time() { Err(self) } else { Ok(Err(overdue)) };
                 }
                 (Finish::Unknown, Some((effect, replies))) => {
@@ -293,7 +291,7 @@ impl Errand {
 }
 
 /// It first asks the key's next home, since all origins would otherwise take turns on one record.
-async fn resolve(homes: &Homes, key: Id, effect: &Effect) -> Option<bool> {
+async fn resolve(homes: &Homes, key: Leader, effect: &Effect) -> Option<bool> {
     if let Some(link) = homes.home_of(key) {
         let deadline = Instant::now() + homes.settings.timeout / 3;
         let sent = link.run(Job::Resolve(effect.clone()), deadline, None);

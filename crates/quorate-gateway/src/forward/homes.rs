@@ -1,7 +1,8 @@
 //! Chooses each hot key's home. Gateways that choose differently lose only speed.
 //!
 //! The groups of servers are dealt to the roster's gateways in turn. Each is the home of its groups' hot keys,
-//! and others take the keys that it does not [share](super::share), or all while it does not answer. A wave ties unrelated keys together, so while waves have hot keys
+//! and others take the keys that it does not [share](super::share), or all while it does not answer. If there are enough gateways,
+//! each group has a second for the keys that no transaction uses. A wave ties unrelated keys together, so while waves have hot keys
 //! of several groups, the first gateway is the home of all. A gateway that has met no rival reads no roster, and dials nobody.
 
 use std::collections::BTreeMap;
@@ -28,6 +29,7 @@ use super::link::{Link, Peer};
 use super::patience::Patience;
 use super::resolver::Resolver;
 use super::share::{Share, Sharer};
+use super::uses::{self, Uses};
 use super::{Settings, roster};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -45,6 +47,9 @@ const FOLLOWERS: usize = 2048;
 /// While so many of a gateway's last 64 transactions crossed, a busy home keeps its keys. Two homes would only take
 /// turns at them.
 const CROSSED: u32 = 8;
+/// A transaction *crosses* if a key that has lately been used so often last went by another leader, and so perhaps to
+/// another home.
+const OFTEN: u16 = 16;
 /// How long all hot keys share one home, after a wave has had some of several groups. So long do homes keep theirs, too.
 const TIED_FOR: Duration = Duration::from_secs(5);
 
@@ -73,20 +78,28 @@ pub(crate) struct Homes {
 
 struct State {
     hot: HotKeys,
+    uses: Uses,
     routes: Option<Routes>,
     /// A bit for each of the last 64 transactions, which is set if that had a hot key.
     recent: u64,
-    /// The same for those that [crossed](super::hot::Hottest::crosses).
+    /// The same for those that crossed.
     crossed: u64,
     tied_until: Option<Instant>,
     crossed_until: Option<Instant>,
     sharer: Sharer,
 }
 
+/// The key by which a write finds its home.
+#[derive(Clone, Copy)]
+pub(super) struct Leader {
+    pub(super) id: Id,
+    is_transacted: bool,
+}
+
 pub(super) struct Route {
-    /// The write's hottest key, or if none is hot its first.
-    pub(super) key: Id,
-    pub(super) is_hot: bool,
+    pub(super) key: Leader,
+    /// The key that it keeps hot, unless it only follows.
+    pub(super) hot: Option<Id>,
     pub(super) link: Arc<Link>,
 }
 
@@ -103,13 +116,15 @@ pub(super) type Links = BTreeMap<u64, (Arc<Link>, AbortOnDropHandle<()>)>;
 
 impl Routes {
     /// The roster's places in the order in which a group's keys try them. After the group's own come its part of the
-    /// gateways that have no group.
-    fn order(&self, group: usize) -> impl Iterator<Item = usize> {
+    /// gateways that have no group. Keys that no transaction uses leave the own one to those that do, if they can.
+    fn order(&self, (group, is_transacted): (usize, bool)) -> impl Iterator<Item = usize> {
         let (all, groups) = (self.gateways.len().max(1), self.map.layout.groups.len());
         let own = group % all;
         let next = if all > groups { groups + group * (all - groups) / groups } else { own + 1 };
         let others = (next..next + all).map(move |place| place % all).filter(move |it| *it != own);
-        std::iter::once(own).chain(others).take(self.gateways.len())
+        let is_first = is_transacted || all < 2 * groups;
+        let (first, last) = (is_first.then_some(own), (!is_first).then_some(own));
+        first.into_iter().chain(others).chain(last).take(self.gateways.len())
     }
 
     fn group_of(&self, key: Id) -> usize {
@@ -118,7 +133,12 @@ impl Routes {
 
     /// The first gateway that takes a group's key, or else the first that takes any. It gives the link to that, unless
     /// it is this one, and its share.
-    fn home(&self, group: usize, key: Option<Id>, own: Share) -> (Option<Arc<Link>>, Share) {
+    fn home(
+        &self,
+        group: (usize, bool),
+        key: Option<Id>,
+        own: Share,
+    ) -> (Option<Arc<Link>>, Share) {
         let (mut order, mut silent, mut first) = (self.order(group), 0_usize, None);
         let taker = order.find_map(|place| {
             let (nonce, link) = &self.gateways[place];
@@ -136,20 +156,53 @@ impl Routes {
 }
 
 impl State {
-    fn home_of(&self, key: Id, now: Instant) -> Option<(Option<Arc<Link>>, Share)> {
+    /// It is `None` if the update should run here.
+    fn lead_update(&mut self, id: Id, gateways: usize, now: Instant) -> Option<Leader> {
+        let key = self.hot.get_if_hot(id, now).filter(|key| !key.is_declined)?;
+        let own = (gateways >= CROWD).then_some(Leader { id, is_transacted: false });
+        key.leader.map(|id| Leader { id, is_transacted: true }).or(own)
+    }
+
+    /// Also gives whether any of the keys is hot. It is `None` if the transaction should run here.
+    fn lead_transaction(&mut self, ids: &[Id], kind: Kind, now: Instant) -> Option<(Leader, bool)> {
+        let (layout, uses) = (&self.routes.as_ref()?.map.layout, self.uses.count(ids));
+        let (leader, mut is_hot, mut crosses) = (uses::leader(ids, &uses)?, false, false);
+        for (id, uses) in ids.iter().zip(uses) {
+            let Some(key) = self.hot.get_if_hot(*id, now) else { continue };
+            is_hot = true;
+            crosses |= key.leader.replace(leader).is_some_and(|it| it != leader) && uses >= OFTEN;
+            if kind == Kind::Wave && layout.group_of(id) != layout.group_of(&leader) {
+                self.tied_until = Some(now + TIED_FOR);
+            }
+        }
+        self.recent = self.recent << 1 | u64::from(is_hot);
+        self.crossed = self.crossed << 1 | u64::from(crosses);
+        if self.crossed.count_ones() >= CROSSED {
+            self.crossed_until = Some(now + TIED_FOR);
+        }
+        let goes = is_hot || self.recent.count_ones() >= FOLLOWED;
+        goes.then_some((Leader { id: leader, is_transacted: true }, is_hot))
+    }
+
+    fn home_of(&self, leader: Leader, now: Instant) -> Option<(Option<Arc<Link>>, Share)> {
+        let Leader { id: key, is_transacted } = leader;
         let (routes, lasts) = (self.routes.as_ref()?, |until| Some(now) < until);
         let group = if lasts(self.tied_until) { 0 } else { routes.group_of(key) };
         let key = Some(key).filter(|_| !lasts(self.tied_until.max(self.crossed_until)));
-        Some(routes.home(group, key, self.sharer.share(now)))
+        Some(routes.home(
+            (group, is_transacted || lasts(self.tied_until)),
+            key,
+            self.sharer.share(now),
+        ))
     }
 }
 
 impl Homes {
     pub(crate) fn new(settings: Settings, registry: &mut Registry) -> Arc<Self> {
-        let (hot, routes, recent, crossed, tied_until, crossed_until) = Default::default();
+        let (hot, uses, routes, recent, crossed, tied_until, crossed_until) = Default::default();
         let sharer = Sharer::new(settings.tick() * Patience::FOR_HOME.least());
         let state =
-            State { hot, routes, recent, crossed, tied_until, crossed_until, sharer }.into();
+            State { hot, uses, routes, recent, crossed, tied_until, crossed_until, sharer }.into();
         let (others, met_rival, share, resolver, links_up, sent, hosted) = Default::default();
         let homes =
             Self { settings, state, others, met_rival, share, resolver, links_up, sent, hosted };
@@ -181,41 +234,23 @@ impl Homes {
     ) -> Option<Route> {
         let gateways = self.others.load(Relaxed) + 1;
         let (state, now) = (&mut *self.state(), Instant::now());
-        let State { hot, routes, recent, crossed, tied_until, crossed_until, .. } = state;
-        let routes = routes.as_ref()?;
-        let ids = SmallVec::<[Id; 8]>::from_iter(names.map(|name| routes.namer.id(name)));
-        let (first, is_transaction) = (*ids.first()?, kind != Kind::Update);
-        let hottest = hot.hottest(&ids, now);
-        if let (Kind::Wave, Some(hottest)) = (kind, hottest) {
-            let group = |id| routes.map.layout.group_of(id);
-            if ids.iter().any(|id| group(id) != group(&hottest.id) && hot.get(*id).is_some()) {
-                *tied_until = Some(now + TIED_FOR);
-            }
-        }
-        if is_transaction {
-            *recent = *recent << 1 | u64::from(hottest.is_some());
-            *crossed = *crossed << 1 | u64::from(hottest.is_some_and(|it| it.crosses));
-            if crossed.count_ones() >= CROSSED {
-                *crossed_until = Some(now + TIED_FOR);
-            }
-        }
-        let Some(id) = hottest.map(|it| it.id) else {
-            let follows = is_transaction && recent.count_ones() >= FOLLOWED;
-            let (link, share) = follows.then(|| state.home_of(first, now))??;
+        let namer = &state.routes.as_ref()?.namer;
+        let ids = SmallVec::<[Id; 8]>::from_iter(names.map(|name| namer.id(name)));
+        let (key, is_hot) = match kind {
+            Kind::Update => (state.lead_update(*ids.first()?, gateways, now)?, true),
+            _ => state.lead_transaction(&ids, kind, now)?,
+        };
+        let (link, share) = state.home_of(key, now)?;
+        if !is_hot {
             let room = (FOLLOWERS / gateways).min(BATCH);
             let link = link.filter(|it| share == Share::ALL && it.has_room(room))?;
-            return Some(Route { key: first, is_hot: false, link });
-        };
-        let key = hot.get(id)?;
-        key.is_transacted |= is_transaction;
-        if !is_transaction && (key.is_declined || !key.is_transacted && gateways < CROWD) {
-            return None;
+            return Some(Route { key, hot: None, link });
         }
-        let (home, _) = state.home_of(id, now)?;
-        if home.is_none() {
-            state.hot.host(id, self.settings.nonce, now);
+        let hot = if kind == Kind::Update { ids[0] } else { key.id };
+        if link.is_none() {
+            state.hot.host(hot, self.settings.nonce, now);
         }
-        Some(Route { key: id, is_hot: true, link: home? })
+        Some(Route { key, hot: Some(hot), link: link? })
     }
 
     /// Has the hot keys go to other gateways from now on.
@@ -226,13 +261,16 @@ impl Homes {
 
     /// Whether it has a link to a gateway that is listed before it, and so does the work that only one need do.
     pub(crate) fn has_senior(&self) -> bool {
-        let senior =
-            self.state().routes.as_ref().and_then(|routes| routes.home(0, None, Share::ALL).0);
+        let senior = self
+            .state()
+            .routes
+            .as_ref()
+            .and_then(|routes| routes.home((0, true), None, Share::ALL).0);
         senior.is_some_and(|link| link.is_answering())
     }
 
     /// The link to a key's home, unless that is this gateway.
-    pub(super) fn home_of(&self, key: Id) -> Option<Arc<Link>> {
+    pub(super) fn home_of(&self, key: Leader) -> Option<Arc<Link>> {
         self.state().home_of(key, Instant::now())?.0
     }
 

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quorate_client::Id;
-use smallvec::SmallVec;
 use tokio::time::Instant;
 
 /// How long a key stays hot after the last sign of a rival.
 const TERM: Duration = Duration::from_secs(10);
 const MAX_KEYS: usize = 16_384;
-/// What each review leaves of a key's heat.
+/// What each review leaves of a key's count of writes.
 const COOLING: f32 = 0.9;
 
 #[derive(Default)]
@@ -30,23 +29,12 @@ pub(super) struct Key {
     announced: Option<Instant>,
     /// The nonce of the gateway whose write of it came last.
     last_writer: Option<u64>,
-    /// How often this gateway's callers have lately written it.
-    heat: f32,
     /// How often it has lately been written here as at its home.
     hosted: f32,
-    /// The key by which its last write went.
-    leader: Option<Id>,
-    /// Whether they have done so in a transaction.
-    pub(super) is_transacted: bool,
+    /// The key by which this gateway's last transaction on it went, if there has been one.
+    pub(super) leader: Option<Id>,
     /// Whether its home has declined an update of it.
     pub(super) is_declined: bool,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Hottest {
-    pub(super) id: Id,
-    /// Whether one of the command's hot keys last went by another key, and so perhaps to another home.
-    pub(super) crosses: bool,
 }
 
 impl HotKeys {
@@ -58,37 +46,16 @@ impl HotKeys {
         self.keys.get_mut(&id)
     }
 
-    pub(super) fn mark(&mut self, id: Id, now: Instant) {
-        if self.keys.len() < MAX_KEYS || self.keys.contains_key(&id) {
-            let (announced, last_writer, heat, hosted, leader) = Default::default();
-            let (hot_until, is_transacted, is_declined) = (now, false, false);
-            let new = Key {
-                hot_until,
-                announced,
-                last_writer,
-                heat,
-                hosted,
-                leader,
-                is_transacted,
-                is_declined,
-            };
-            self.keys.entry(id).or_insert(new).hot_until = now + TERM;
-        }
+    pub(super) fn get_if_hot(&mut self, id: Id, now: Instant) -> Option<&mut Key> {
+        self.get(id).filter(|key| now < key.hot_until)
     }
 
-    /// Counts a command on these keys, and gives the hot one that is used most. Of keys that are used about as much,
-    /// as a balance and its history are, every gateway picks the same.
-    pub(super) fn hottest(&mut self, ids: &[Id], now: Instant) -> Option<Hottest> {
-        let heat = |id: &Id| {
-            let key = self.keys.get_mut(id).filter(|key| now < key.hot_until)?;
-            key.heat += 1.0;
-            Some((*id, key.heat))
-        };
-        let hot = SmallVec::<[_; 8]>::from_iter(ids.iter().filter_map(heat));
-        let most = hot.iter().map(|it| it.1).fold(0.0, f32::max);
-        let id = hot.iter().filter(|it| 2.0 * it.1 > most).map(|it| it.0).max()?;
-        let last_leaders = hot.iter().filter_map(|it| self.keys.get_mut(&it.0)?.leader.replace(id));
-        Some(Hottest { id, crosses: last_leaders.filter(|it| *it != id).count() > 0 })
+    pub(super) fn mark(&mut self, id: Id, now: Instant) {
+        if self.keys.len() < MAX_KEYS || self.keys.contains_key(&id) {
+            let (announced, last_writer, hosted, leader, is_declined) = Default::default();
+            let new = Key { hot_until: now, announced, last_writer, hosted, leader, is_declined };
+            self.keys.entry(id).or_insert(new).hot_until = now + TERM;
+        }
     }
 
     /// The key that it has lately hosted most.
@@ -120,9 +87,7 @@ impl HotKeys {
     /// A key is kept past its term, or the last writes of a lone origin would make it hot anew.
     pub(super) fn review(&mut self, now: Instant) {
         self.keys.retain(|_, key| now < key.hot_until + TERM / 2);
-        self.keys
-            .values_mut()
-            .for_each(|key| (key.heat, key.hosted) = (key.heat * COOLING, key.hosted * COOLING));
+        self.keys.values_mut().for_each(|key| key.hosted *= COOLING);
         while self.news.pop_front_if(|(at, _)| *at + TERM / 2 <= now).is_some() {
             self.older_news += 1;
         }
@@ -134,35 +99,24 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
-    const KEYS: [Id; 3] = [Id([1; 16]), Id([2; 16]), Id([3; 16])];
+    const KEY: Id = Id([1; 16]);
 
     #[test]
     fn a_key_stays_hot_only_while_several_gateways_write_it() {
         let (mut home, mut origin, mut told) = (HotKeys::default(), HotKeys::default(), 0);
         let start = Instant::now();
-        origin.mark(KEYS[0], start);
+        origin.mark(KEY, start);
         let forwarded = (0..120).filter(|&second| {
             let now = start + second * SECOND;
             home.review(now);
             origin.review(now);
-            let is_hot = origin.hottest(&KEYS, now).is_some();
+            let is_hot = origin.get_if_hot(KEY, now).is_some();
             let writers = [is_hot.then_some(1), (second < 60).then_some(2)];
-            writers.into_iter().flatten().for_each(|writer| home.host(KEYS[0], writer, now));
+            writers.into_iter().flatten().for_each(|writer| home.host(KEY, writer, now));
             home.news(&mut told).into_iter().for_each(|id| origin.mark(id, now));
             is_hot
         });
         assert_eq!(Vec::from_iter(forwarded), Vec::from_iter(0..70));
-    }
-
-    #[test]
-    fn a_command_goes_by_the_key_that_is_used_most() {
-        let (mut hot, now) = (HotKeys::default(), Instant::now());
-        KEYS[..2].iter().for_each(|&id| hot.mark(id, now));
-        let mut hottest = |ids: &[Id]| hot.hottest(ids, now).map(|it| it.id);
-        assert_eq!(hottest(&KEYS[2..]), None);
-        assert_eq!(hottest(&KEYS[..1]), Some(KEYS[0]));
-        assert_eq!(hottest(&KEYS), Some(KEYS[0]));
-        assert!((0..100).all(|_| hottest(&KEYS) == Some(KEYS[1])), "they are used about as much");
     }
 
     #[test]

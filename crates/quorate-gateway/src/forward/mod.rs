@@ -25,6 +25,7 @@ mod roster;
 mod share;
 #[cfg(test)]
 mod tests;
+mod uses;
 
 use std::io;
 use std::time::Duration;
