@@ -70,8 +70,6 @@ pub(crate) struct Transaction {
     is_bare: bool,
     /// Whether its commands come from several transactions.
     pub(crate) is_merged: bool,
-    /// Whether it is merged only to keep its connection's order.
-    pub(crate) is_wave: bool,
     /// Whether it fails where a snapshot would lock the keys that keep changing. A merged one always does.
     pub(crate) spares_locks: bool,
     /// In a wave, how large its connection's recent values were. That spares the rounds which would learn it.

@@ -170,8 +170,10 @@ impl Errand {
             Operation::Call(Call::Transact(it), _)
                 if it.payload() <= MAX_FORWARDED && (it.may_write() || it.locks()) =>
             {
-                let kind = if it.is_wave { Kind::Wave } else { Kind::Transaction };
-                homes.route(it.keys(), if it.may_update() { Kind::Update } else { kind })
+                homes.route(
+                    it.keys(),
+                    if it.may_update() { Kind::Update } else { Kind::Transaction },
+                )
             }
             _ => None,
         }

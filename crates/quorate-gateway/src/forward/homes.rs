@@ -1,9 +1,9 @@
 //! Chooses each hot key's home. Gateways that choose differently lose only speed.
 //!
-//! The groups of servers are dealt to the roster's gateways in turn. Each is the home of its groups' hot keys,
-//! and others take the keys that it does not [share](super::share), or all while it does not answer. If there are enough gateways,
-//! each group has a second for the keys that no transaction uses. A wave ties unrelated keys together, so while waves have hot keys
-//! of several groups, the first gateway is the home of all. A gateway that has met no rival reads no roster, and dials nobody.
+//! The roster's first gateway is the home of all transactions, since those of two homes would wait for each other
+//! wherever they have a key in common. The keys that only updates use are dealt to the others, by their groups of
+//! servers. The next gateways take the keys that a home does not [share](super::share), or all while it does not answer.
+//! A gateway that has met no rival reads no roster, and dials nobody.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -49,17 +49,17 @@ const FOLLOWERS: usize = 2048;
 const CROSSED: u32 = 8;
 /// A transaction *crosses* if a key that has lately been used so often last went by another leader, and so perhaps to
 /// another home.
-const OFTEN: u16 = 16;
-/// How long all hot keys share one home, after a wave has had some of several groups. So long do homes keep theirs, too.
+const OFTEN: u16 = 8;
+/// For how long it then does.
 const TIED_FOR: Duration = Duration::from_secs(5);
+/// The groups are dealt from this place in the roster on.
+const FOR_TRANSACTIONS: usize = 3;
 
 /// What is to be routed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Kind {
     Update,
     Transaction,
-    /// The transaction of several commands that only their connection's order ties together.
-    Wave,
 }
 
 pub(crate) struct Homes {
@@ -84,7 +84,6 @@ struct State {
     recent: u64,
     /// The same for those that crossed.
     crossed: u64,
-    tied_until: Option<Instant>,
     crossed_until: Option<Instant>,
     sharer: Sharer,
 }
@@ -115,16 +114,16 @@ struct Routes {
 pub(super) type Links = BTreeMap<u64, (Arc<Link>, AbortOnDropHandle<()>)>;
 
 impl Routes {
-    /// The roster's places in the order in which a group's keys try them. After the group's own come its part of the
-    /// gateways that have no group. Keys that no transaction uses leave the own one to those that do, if they can.
-    fn order(&self, (group, is_transacted): (usize, bool)) -> impl Iterator<Item = usize> {
+    /// The roster's places in the order in which keys try them: those of transactions, or else those of a `group`. After
+    /// the group's own come its part of the gateways that have no group.
+    fn order(&self, group: Option<usize>) -> impl Iterator<Item = usize> {
         let (all, groups) = (self.gateways.len().max(1), self.map.layout.groups.len());
-        let own = group % all;
-        let next = if all > groups { groups + group * (all - groups) / groups } else { own + 1 };
+        let own = group.unwrap_or(0) % all;
+        let spare = group.filter(|_| all > groups).map(|it| groups + it * (all - groups) / groups);
+        let (next, first) = (spare.unwrap_or(own + 1), group.map_or(0, |_| FOR_TRANSACTIONS));
         let others = (next..next + all).map(move |place| place % all).filter(move |it| *it != own);
-        let is_first = is_transacted || all < 2 * groups;
-        let (first, last) = (is_first.then_some(own), (!is_first).then_some(own));
-        first.into_iter().chain(others).chain(last).take(self.gateways.len())
+        let order = std::iter::once(own).chain(others).map(move |place| (first + place) % all);
+        order.take(self.gateways.len())
     }
 
     fn group_of(&self, key: Id) -> usize {
@@ -135,7 +134,7 @@ impl Routes {
     /// it is this one, and its share.
     fn home(
         &self,
-        group: (usize, bool),
+        group: Option<usize>,
         key: Option<Id>,
         own: Share,
     ) -> (Option<Arc<Link>>, Share) {
@@ -164,16 +163,13 @@ impl State {
     }
 
     /// Also gives whether any of the keys is hot. It is `None` if the transaction should run here.
-    fn lead_transaction(&mut self, ids: &[Id], kind: Kind, now: Instant) -> Option<(Leader, bool)> {
-        let (layout, uses) = (&self.routes.as_ref()?.map.layout, self.uses.count(ids));
+    fn lead_transaction(&mut self, ids: &[Id], now: Instant) -> Option<(Leader, bool)> {
+        let uses = self.uses.count(ids);
         let (leader, mut is_hot, mut crosses) = (uses::leader(ids, &uses)?, false, false);
         for (id, uses) in ids.iter().zip(uses) {
             let Some(key) = self.hot.get_if_hot(*id, now) else { continue };
             is_hot = true;
             crosses |= key.leader.replace(leader).is_some_and(|it| it != leader) && uses >= OFTEN;
-            if kind == Kind::Wave && layout.group_of(id) != layout.group_of(&leader) {
-                self.tied_until = Some(now + TIED_FOR);
-            }
         }
         self.recent = self.recent << 1 | u64::from(is_hot);
         self.crossed = self.crossed << 1 | u64::from(crosses);
@@ -185,24 +181,18 @@ impl State {
     }
 
     fn home_of(&self, leader: Leader, now: Instant) -> Option<(Option<Arc<Link>>, Share)> {
-        let Leader { id: key, is_transacted } = leader;
-        let (routes, lasts) = (self.routes.as_ref()?, |until| Some(now) < until);
-        let group = if lasts(self.tied_until) { 0 } else { routes.group_of(key) };
-        let key = Some(key).filter(|_| !lasts(self.tied_until.max(self.crossed_until)));
-        Some(routes.home(
-            (group, is_transacted || lasts(self.tied_until)),
-            key,
-            self.sharer.share(now),
-        ))
+        let routes = self.routes.as_ref()?;
+        let group = (!leader.is_transacted).then(|| routes.group_of(leader.id));
+        let may_leave = group.is_some() || Some(now) >= self.crossed_until;
+        Some(routes.home(group, may_leave.then_some(leader.id), self.sharer.share(now)))
     }
 }
 
 impl Homes {
     pub(crate) fn new(settings: Settings, registry: &mut Registry) -> Arc<Self> {
-        let (hot, uses, routes, recent, crossed, tied_until, crossed_until) = Default::default();
+        let (hot, uses, routes, recent, crossed, crossed_until) = Default::default();
         let sharer = Sharer::new(settings.tick() * Patience::FOR_HOME.least());
-        let state =
-            State { hot, uses, routes, recent, crossed, tied_until, crossed_until, sharer }.into();
+        let state = State { hot, uses, routes, recent, crossed, crossed_until, sharer }.into();
         let (others, met_rival, share, resolver, links_up, sent, hosted) = Default::default();
         let homes =
             Self { settings, state, others, met_rival, share, resolver, links_up, sent, hosted };
@@ -238,7 +228,7 @@ impl Homes {
         let ids = SmallVec::<[Id; 8]>::from_iter(names.map(|name| namer.id(name)));
         let (key, is_hot) = match kind {
             Kind::Update => (state.lead_update(*ids.first()?, gateways, now)?, true),
-            _ => state.lead_transaction(&ids, kind, now)?,
+            Kind::Transaction => state.lead_transaction(&ids, now)?,
         };
         let (link, share) = state.home_of(key, now)?;
         if !is_hot {
@@ -253,6 +243,11 @@ impl Homes {
         Some(Route { key, hot: Some(hot), link: link? })
     }
 
+    /// Notes how long it has taken over another gateway's write.
+    pub(super) fn time_write(&self, took: Duration) {
+        self.state().sharer.note_write(took > self.settings.timeout / 4);
+    }
+
     /// Has the hot keys go to other gateways from now on.
     pub(crate) fn stop(&self) {
         self.state().sharer.stop();
@@ -261,11 +256,8 @@ impl Homes {
 
     /// Whether it has a link to a gateway that is listed before it, and so does the work that only one need do.
     pub(crate) fn has_senior(&self) -> bool {
-        let senior = self
-            .state()
-            .routes
-            .as_ref()
-            .and_then(|routes| routes.home((0, true), None, Share::ALL).0);
+        let senior =
+            self.state().routes.as_ref().and_then(|routes| routes.home(None, None, Share::ALL).0);
         senior.is_some_and(|link| link.is_answering())
     }
 

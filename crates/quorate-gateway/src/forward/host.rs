@@ -75,7 +75,10 @@ impl Host {
             return Finish::Failed(Error::from(Cause::Overloaded).into());
         }
         let guest = Guest::new(number, caller, questions);
-        match self.write(work, Judge::Guest(guest.clone()), deadline).await {
+        let began = Instant::now();
+        let ended = self.write(work, Judge::Guest(guest.clone()), deadline).await;
+        self.homes.time_write(began.elapsed());
+        match ended {
             _ if guest.has_written() => Finish::Committed,
             Err(failure) if failure.outcome_unknown => Finish::Unknown,
             _ if guest.is_dismissed() => Finish::Dismissed,

@@ -13,7 +13,8 @@ use tokio::time::Instant;
 /// After a pause it rests for as long again and this much more, up to a limit.
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// It leaves keys while its client's thread uses more of a core than this, and takes them back below that.
+/// It leaves keys while its client's thread uses more of a core than this, and takes them back below that. In
+/// between it leaves them if its writes are slow, since a thread that has to wait for cores never gets so much.
 const BUSY: (f32, f32) = (0.75, 0.5);
 /// The least part that a busy gateway takes, and how much a review gives back.
 const LEAST_PART: u8 = 16;
@@ -56,12 +57,14 @@ pub(super) struct Sharer {
     is_stopping: bool,
     /// When it last looked at its client's CPU time, and what that was.
     reviewed: Option<(Instant, Duration)>,
+    /// How many quick writes it has run for others since then, and how many slow ones.
+    writes: [u32; 2],
 }
 
 impl Sharer {
     pub(super) fn new(longest_gap: Duration) -> Self {
-        let (share, beat, rests_until, is_stopping, reviewed) = Default::default();
-        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed }
+        let (share, beat, rests_until, is_stopping, reviewed, writes) = Default::default();
+        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, writes }
     }
 
     /// A pause counts before the next beat has shown it, since the commands that have waited come at once.
@@ -83,6 +86,10 @@ impl Sharer {
         }
     }
 
+    pub(super) fn note_write(&mut self, is_slow: bool) {
+        self.writes[usize::from(is_slow)] += 1;
+    }
+
     pub(super) fn is_review_due(&self, now: Instant) -> bool {
         self.reviewed.is_none_or(|(at, _)| at + REVIEW_EVERY <= now)
     }
@@ -92,8 +99,11 @@ impl Sharer {
         let Some((at, before)) = self.reviewed.replace((now, cpu_time)) else { return };
         let (load, old) =
             (cpu_time.saturating_sub(before).div_duration_f32(now - at), self.share.part);
+        let [quick, slow] = std::mem::take(&mut self.writes);
         let part = match busiest {
-            Some(_) if load > BUSY.0 => (old - old / 4).max(LEAST_PART),
+            Some(_) if load > BUSY.0 || load > BUSY.1 && slow > quick => {
+                (old - old / 4).max(LEAST_PART)
+            }
             _ if load < BUSY.1 => old.saturating_add(REGAINED),
             _ => old,
         };
@@ -122,6 +132,21 @@ mod tests {
         };
         assert!([0, 1, 5].into_iter().all(|tick| beat(tick) == Share::ALL));
         assert_eq!((25..200).find(|tick| beat(*tick) == Share::ALL), Some(25 + 20 + 40));
+    }
+
+    #[test]
+    fn a_gateway_that_gets_only_part_of_a_core_leaves_keys_if_its_writes_are_slow() {
+        for (percent, is_slow, keeps_all) in
+            [(60, false, true), (60, true, false), (30, true, true)]
+        {
+            let (mut sharer, start) = (Sharer::new(TICK), Instant::now());
+            for review in 0..2 {
+                sharer.note_write(is_slow);
+                let time = review * REVIEW_EVERY;
+                sharer.review(start + time, time * percent / 100, Some(key(0)));
+            }
+            assert_eq!(sharer.share(start) == Share::ALL, keeps_all);
+        }
     }
 
     /// The keys would fill two cores, and one of them is a fifth of that.

@@ -145,7 +145,6 @@ impl<S: Store> Lanes<S> {
         let (mut wave, mut tally) = (Wave { members, size: Size::default() }, Tally::default());
         let first = wave.members[0];
         let mut transaction = Transaction::for_merging(self.steps[first].slot.must_resolve);
-        transaction.is_wave = self.sequence.is_some();
         let count =
             wave.members.iter().take_while(|id| self.absorb(**id, &mut transaction)).count();
         if count < 2 {

@@ -1,6 +1,6 @@
 //! An origin whose homes are scripted.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
@@ -220,7 +220,8 @@ async fn a_busy_home_gets_its_share_of_the_hot_keys_and_no_cold_ones_unless_the_
         scene.homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
     }
     assert!((150..350).contains(&names.chunks(1).filter(stays).count()));
-    assert!(names.windows(2).filter(stays).count() > 950);
+    (0..8).for_each(|_| names[..100].chunks(1).for_each(|name| drop(route(name))));
+    assert!(names[..100].windows(2).cycle().take(1000).filter(stays).count() > 950);
 }
 
 #[tokio::test]
@@ -297,21 +298,26 @@ async fn cold_transactions_follow_only_while_many_are_hot() {
 }
 
 #[tokio::test]
-async fn hot_keys_share_one_home_while_waves_tie_their_groups_together() {
+async fn transactions_share_one_home_and_take_the_updates_of_their_keys_along() {
     let ((homes, _kept), mut links) = (gateway_of(Role::Writer, 2), Links::new());
     let other = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    // This gateway is the first, and the other is the home of the second group.
-    homes.draw_routes(&[0, 1].map(|nonce| (nonce, other.local_addr().unwrap())), &mut links);
+    // This gateway is the first.
+    homes.draw_routes(
+        &[0, 1, 2, 3, 4].map(|nonce| (nonce, other.local_addr().unwrap())),
+        &mut links,
+    );
     let names = Vec::from_iter((0..40).map(|key| Bytes::from(key.to_string())));
     for name in &names {
         let id = homes.settings.client().id(name);
         homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
     }
-    let any_leaves =
-        || names.iter().any(|it| homes.route([it].into_iter(), Kind::Transaction).is_some());
-    homes.route(names.iter(), Kind::Transaction);
-    assert!(any_leaves());
-    assert!(homes.route(names.iter(), Kind::Wave).is_none() && !any_leaves());
+    let homes_of = |kind| {
+        let home = |name| homes.route([name].into_iter(), kind).map(|it| Arc::as_ptr(&it.link));
+        Vec::from_iter(BTreeSet::from_iter(names.iter().map(home)))
+    };
+    assert!(matches!(homes_of(Kind::Update)[..], [Some(_), Some(_)]));
+    assert!(homes.route(names.iter(), Kind::Transaction).is_none());
+    assert_eq!([Kind::Update, Kind::Transaction].map(homes_of), [[None], [None]]);
 }
 
 /// The roster can't be read, so the routes are never drawn again.
@@ -322,13 +328,13 @@ async fn hot_keys_follow_a_new_map_to_their_new_home() {
     let ((homes, renewals), mut links) = (gateway_with(one_group), Links::new());
     let other = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = other.local_addr().unwrap();
-    homes.draw_routes(&[0, 1].map(|nonce| (nonce, address)), &mut links);
+    homes.draw_routes(&[1, 2, 3, 0].map(|nonce| (nonce, address)), &mut links);
     let names = Vec::from_iter((0..40).map(|key| Bytes::from(key.to_string())));
     for name in &names {
         let id = homes.settings.client().id(name);
         homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
     }
-    let leaves = |name| homes.route([name].into_iter(), Kind::Transaction).is_some();
+    let leaves = |name| homes.route([name].into_iter(), Kind::Update).is_some();
     assert!(!names.iter().any(leaves), "this gateway is the home of the only group");
 
     renewals.send_replace(Arc::new(two_groups));
