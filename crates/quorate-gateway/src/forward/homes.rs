@@ -131,26 +131,21 @@ impl Routes {
     }
 
     /// The first gateway that takes a group's key, or else the first that takes any. It gives the link to that, unless
-    /// it is this one, and its share.
-    fn home(
-        &self,
-        group: Option<usize>,
-        key: Option<Id>,
-        own: Share,
-    ) -> (Option<Arc<Link>>, Share) {
+    /// it is this one.
+    fn home(&self, group: Option<usize>, key: Option<Id>, own: Share) -> Option<Arc<Link>> {
         let (mut order, mut silent, mut first) = (self.order(group), 0_usize, None);
         let taker = order.find_map(|place| {
             let (nonce, link) = &self.gateways[place];
             let share = link.as_ref().map_or(Some(own), |link| link.want());
             silent += usize::from(share.is_none());
             let share = share.filter(|it| *it != Share::NONE)?;
-            first.get_or_insert((link, share));
-            key.is_none_or(|key| share.takes(key, *nonce)).then_some((link, share))
+            first.get_or_insert(link);
+            key.is_none_or(|key| share.takes(key, *nonce)).then_some(link)
         });
         // After many have died, each would otherwise be dialled only once the last had timed out.
         let next = order.take(4 * silent.saturating_sub(1));
         next.filter_map(|place| self.gateways[place].1.as_ref()).for_each(|link| _ = link.want());
-        taker.or(first).map_or((None, own), |(link, share)| (link.clone(), share))
+        taker.or(first)?.clone()
     }
 }
 
@@ -180,7 +175,7 @@ impl State {
         goes.then_some((Leader { id: leader, is_transacted: true }, is_hot))
     }
 
-    fn home_of(&self, leader: Leader, now: Instant) -> Option<(Option<Arc<Link>>, Share)> {
+    fn home_of(&self, leader: Leader, now: Instant) -> Option<Option<Arc<Link>>> {
         let routes = self.routes.as_ref()?;
         let group = (!leader.is_transacted).then(|| routes.group_of(leader.id));
         let may_leave = group.is_some() || Some(now) >= self.crossed_until;
@@ -230,10 +225,10 @@ impl Homes {
             Kind::Update => (state.lead_update(*ids.first()?, gateways, now)?, true),
             Kind::Transaction => state.lead_transaction(&ids, now)?,
         };
-        let (link, share) = state.home_of(key, now)?;
+        let link = state.home_of(key, now)?;
         if !is_hot {
             let room = (FOLLOWERS / gateways).min(BATCH);
-            let link = link.filter(|it| share == Share::ALL && it.has_room(room))?;
+            let link = link.filter(|it| it.has_room(room))?;
             return Some(Route { key, hot: None, link });
         }
         let hot = if kind == Kind::Update { ids[0] } else { key.id };
@@ -257,13 +252,13 @@ impl Homes {
     /// Whether it has a link to a gateway that is listed before it, and so does the work that only one need do.
     pub(crate) fn has_senior(&self) -> bool {
         let senior =
-            self.state().routes.as_ref().and_then(|routes| routes.home(None, None, Share::ALL).0);
+            self.state().routes.as_ref().and_then(|routes| routes.home(None, None, Share::ALL));
         senior.is_some_and(|link| link.is_answering())
     }
 
     /// The link to a key's home, unless that is this gateway.
     pub(super) fn home_of(&self, key: Leader) -> Option<Arc<Link>> {
-        self.state().home_of(key, Instant::now())?.0
+        self.state().home_of(key, Instant::now())?
     }
 
     pub(super) fn with_hot<T>(&self, action: impl FnOnce(&mut HotKeys) -> T) -> T {

@@ -59,12 +59,15 @@ pub(super) struct Sharer {
     reviewed: Option<(Instant, Duration)>,
     /// How many quick writes it has run for others since then, and how many slow ones.
     writes: [u32; 2],
+    /// Whether the last review found it busy. One alone may have seen a burst.
+    was_busy: bool,
 }
 
 impl Sharer {
     pub(super) fn new(longest_gap: Duration) -> Self {
-        let (share, beat, rests_until, is_stopping, reviewed, writes) = Default::default();
-        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, writes }
+        let (share, beat, rests_until, is_stopping, reviewed, writes, was_busy) =
+            Default::default();
+        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, writes, was_busy }
     }
 
     /// A pause counts before the next beat has shown it, since the commands that have waited come at once.
@@ -100,10 +103,10 @@ impl Sharer {
         let (load, old) =
             (cpu_time.saturating_sub(before).div_duration_f32(now - at), self.share.part);
         let [quick, slow] = std::mem::take(&mut self.writes);
+        let is_busy = load > BUSY.0 || load > BUSY.1 && slow > quick;
+        let stays_busy = std::mem::replace(&mut self.was_busy, is_busy) && is_busy;
         let part = match busiest {
-            Some(_) if load > BUSY.0 || load > BUSY.1 && slow > quick => {
-                (old - old / 4).max(LEAST_PART)
-            }
+            Some(_) if stays_busy => (old - old / 4).max(LEAST_PART),
             _ if load < BUSY.1 => old.saturating_add(REGAINED),
             _ => old,
         };
@@ -140,7 +143,7 @@ mod tests {
             [(60, false, true), (60, true, false), (30, true, true)]
         {
             let (mut sharer, start) = (Sharer::new(TICK), Instant::now());
-            for review in 0..2 {
+            for review in 0..3 {
                 sharer.note_write(is_slow);
                 let time = review * REVIEW_EVERY;
                 sharer.review(start + time, time * percent / 100, Some(key(0)));

@@ -202,7 +202,7 @@ async fn a_home_that_leaves_its_keys_finishes_its_jobs_and_gets_no_more() {
 }
 
 #[tokio::test]
-async fn a_busy_home_gets_its_share_of_the_hot_keys_and_no_cold_ones_unless_the_keys_cross() {
+async fn a_busy_home_gets_its_share_of_the_hot_keys_and_of_their_followers_unless_the_keys_cross() {
     let (mut scene, _kept) = Scene::new().await;
     let ((received, _reply), mut first) = (scene.write(), scene.home().await);
     let (number, _) = first.job().await;
@@ -214,7 +214,11 @@ async fn a_busy_home_gets_its_share_of_the_hot_keys_and_no_cold_ones_unless_the_
 
     let names = Vec::from_iter((0..1000).map(|key| Bytes::from(key.to_string())));
     let stays = |names: &&[Bytes]| route(names).is_some_and(|it| Arc::ptr_eq(&it.link, &busy));
-    assert!(names.chunks(1).all(|cold| stays(&&["k".into()][..]) && !stays(&cold)));
+    let follows = |cold: &&[Bytes]| {
+        assert!(stays(&&["k".into()][..]));
+        stays(cold)
+    };
+    assert!((150..350).contains(&names.chunks(1).filter(follows).count()));
     for name in &names {
         let id = scene.homes.settings.client().id(name);
         scene.homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
