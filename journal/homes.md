@@ -5,6 +5,8 @@
 A client merges the transactions that wait for a key, but separate clients take turns. At a round trip of 20 ms, 0.3.0 paid one merchant 521 times a second through one gateway, and 59 times through eight.
 So one gateway, the key's *home*, should run them all. The gateway that took a command is its *origin*. Release 0.2.0 forwarded writes too, and stopped because one could begin after its origin had answered or died.
 
+[A later entry](hot-writes.md) has what changed for updates, for the choice of a home, and for gateways that stand still.
+
 ## Consent
 
 The rule is that of [the model](../experiments/commits). The home runs every forwarded write as a transaction. While it sends the intents, it shows each origin the attempt's id and the replies, and it commits only if all consent.
