@@ -49,7 +49,7 @@ The second form kept attempts apart, and held them until 2 ms before the client'
 | Held | 0.21 | 240; 221 | 63; 47 |
 | Not held | 0.38 | 243; 220 | 54; 49 |
 
-That is under 2% of the writes. [Pacing](pacing.md) already makes the batches few, and a timer that is late costs a whole gap.
+That is under 2% of the writes. [Pacing](pacing.md) already makes the batches few, and a timer that is late costs a whole gap. That was wrong: on a quiet machine the hold [gains 1.7 times](first-speed-work-of-0.5.0.md#light-payments-lost-a-gain), and it is back.
 
 ## Overload
 

@@ -41,7 +41,7 @@ The gain then went, with the delay. The cause was 81218352, which stopped holdin
 | Begin at once | 209; 177; 195 | 35; 17; 20 | 65; 54; 57 |
 | Are held for the timetable | 357; 340; 304 | 37; 37; 38 | 56; 55; 60 |
 
-So the hold gains 1.7 times at the same p99, and doubles the median. It is experiments/epochs-on-the-timetable.patch, and should go back in. It is still out because it conflicts with the 15 ms limit of `payments_that_begin_together…`, and because its p99 has yet to be timed beside 0.4.1's on these builds.
+So the hold gains 1.7 times at the same p99, and doubles the median. It [has since gone back in](attempts-as-columns.md#light-payments).
 
 ### What else stands in the way
 
