@@ -8,3 +8,5 @@ Both made attempts longer, so that more payers were held, and more attempts met 
 Now a member whose key a rival has leaves the attempt as soon as the others are ready, and joins the next. Rivals are remembered by key. [The entry](../attempts-as-columns.md#members-that-meet-a-rival) has the options and figures.
 
 The tests are `a_member_whose_key_a_rival_has_holds_up_no_other` and `homes_that_share_their_payers_keep_up`. With no member allowed to leave, the first waits for the rival, and over a tenth of the second's payments time out.
+
+The first form of the fix also applied to an attempt that reads its keys in waves. That could give up keys which it had yet to ask for, and its count of them overflowed. `an_attempt_that_reads_in_waves_waits_for_its_rivals` showed it.

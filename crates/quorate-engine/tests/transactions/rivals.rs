@@ -5,7 +5,7 @@ use quorate_engine::composite::PATIENCE;
 use quorate_engine::envelope::Content;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Ask, World, declare};
+use crate::world::{Ask, World, declare, put};
 
 #[test]
 fn a_member_whose_key_a_rival_has_holds_up_no_other() {
@@ -46,6 +46,24 @@ fn a_member_whose_key_always_has_a_rival_commits() {
         call.take_if(|_| has_ended);
     }
     assert!(has_ended);
+}
+
+/// The keys of its later waves have rivals too, but it has yet to ask for those.
+#[test]
+fn an_attempt_that_reads_in_waves_waits_for_its_rivals() {
+    let mut world = World::new();
+    let (home, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    let (home, names) = (home.holding_at_most(32 << 20), (0..17).map(|it| format!("z{it}")));
+    let many = Vec::from_iter(names.clone()).join(" ");
+    world.hold(|_, ask| ask == Ask::Lock);
+    let mut calls = vec![world.set(&rival, &many, (1, None))];
+    world.pass(10 * MILLISECOND);
+    names.for_each(|name| world.start(0, &name, put(&name, vec![2], None)));
+    calls.extend((0..20).map(|_| world.set(&home, "a", (3, None))));
+    calls.push(world.set(&home, &format!("a {many}"), (4, None)));
+    world.pass(10 * MILLISECOND);
+    world.heal();
+    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
 }
 
 /// Each of four homes has a merchant, and all draw on 5,000 payers, 2,000 times a second. A round takes 40 ms.

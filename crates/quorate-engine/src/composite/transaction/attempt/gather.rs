@@ -41,18 +41,13 @@ impl Owner {
             };
             let found = async {
                 let count = self.keys().all.len();
-                match self.first_wave() {
-                    Some(first) => Box::pin(self.find_in_waves((first, count))).await,
-                    None => {
-                        self.turns.find((0..count).map(|it| (it, Keeping::UnlessCongested))).await
-                    }
+                if let Some(first) = self.first_wave() {
+                    return Box::pin(self.find_in_waves((first, count))).await;
                 }
+                let found = self.turns.find((0..count).map(|it| (it, Keeping::UnlessCongested)));
+                self.past_rivals(pin!(found), || id.get().is_some()).await
             };
-            self.unless_stalled(pin!(try_join(
-                open,
-                self.past_rivals(pin!(found), || id.get().is_some())
-            )))
-            .await
+            self.unless_stalled(pin!(try_join(open, found))).await
         };
         self.cleanup = id.get().map(|id| Cleanup::by_owner(id, &[], false));
         let (opened, ()) = gathered?;
@@ -67,7 +62,7 @@ impl Owner {
         Ok(opened)
     }
 
-    /// Waits for its keys to be `found`. Once its entry `is_open`, it may go on without some.
+    /// Waits for its keys to be `found`, all in one round. Once its entry `is_open`, it may go on without some.
     async fn past_rivals(
         &self,
         mut found: impl Future<Output = Result<(), Halt>> + Unpin,
