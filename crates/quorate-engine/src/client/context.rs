@@ -70,6 +70,7 @@ pub(crate) struct Context<C> {
     /// They outlive maps, since places that were taken under one are given back under the next.
     pub(crate) queues: BTreeMap<GroupId, Queue>,
     pub(crate) pacing: Pacing,
+    pub(crate) gate: super::policy::gate::Gate,
     /// The gets that have just left a lookup, to go on alone.
     pub(crate) leavers: Vec<(Id, Readers, Leaver)>,
     pub(crate) ballots: Ballots,

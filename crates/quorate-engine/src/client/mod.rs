@@ -116,6 +116,7 @@ impl<C: Cipher> Client<C> {
             outbox: ops::outbox::Outbox::default(),
             queues: BTreeMap::new(),
             pacing: Default::default(),
+            gate: Default::default(),
             leavers: Vec::new(),
             ballots: Ballots::new(rng.next_u64() >> 1),
             counters: Counters::default(),
@@ -322,5 +323,6 @@ impl<C: Cipher> Client<C> {
             Err(_) => return self.cx.caught_lying(node, Offence::ForgedMap),
         }
         self.restart_rounds();
+        self.cx.reset_gate();
     }
 }

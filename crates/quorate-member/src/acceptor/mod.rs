@@ -155,6 +155,7 @@ pub struct Acceptor {
     in_flight: Option<Pending>,
     notices: Vec<Notice>,
     next_tick: Micros,
+    map_new_until: Micros,
 }
 
 impl Acceptor {
@@ -191,7 +192,13 @@ impl Acceptor {
             in_flight: None,
             notices: Vec::new(),
             next_tick: 0,
+            map_new_until: 0,
         }
+    }
+
+    /// Notes that its writers are about to prepare again.
+    pub fn note_new_map(&mut self) {
+        self.map_new_until = self.now + quorate_protocol::time::SECOND;
     }
 
     /// The ceiling on disk.
@@ -822,7 +829,8 @@ impl Acceptor {
     #[inline]
     fn scene(&self) -> impl Fn((Ballot, bool)) -> Scene + use<> {
         let (now, minimum, ceiling) = (self.now, self.minimum, self.ceilings.durable());
-        move |(top, is_durable)| Scene { now, minimum, ceiling, top, is_durable }
+        let is_map_new = now < self.map_new_until;
+        move |(top, is_durable)| Scene { now, minimum, ceiling, top, is_durable, is_map_new }
     }
 
     fn tail(&self, key: Hashed) -> Ballot {

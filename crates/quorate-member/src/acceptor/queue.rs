@@ -26,6 +26,8 @@ const RETURN_WITHIN: Micros = 3 * SECOND;
 const LONGEST_WAIT: Micros = 2 * SECOND;
 /// What is left of a turn once its own session prepares a higher ballot. A write that it sent first is being checked.
 const ABANDONED: Micros = SECOND / 4;
+/// The same just after a new map, which makes every call prepare again and loses most of their releases.
+const ABANDONED_FOR_A_MAP: Micros = SECOND / 100;
 
 /// A prepare.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +85,7 @@ pub(super) struct Scene {
     pub(super) top: Ballot,
     /// Whether the store shows that top. A promise must not hide a write that is about to get a vote.
     pub(super) is_durable: bool,
+    pub(super) is_map_new: bool,
 }
 
 impl Scene {
@@ -245,8 +248,9 @@ impl Queue {
         let is_own = |it: &&mut Turn| it.waiter.session == waiter.session && it.ballot < ballot;
         if let Some(Turn { waiter, ends, .. }) = self.turn.as_mut().filter(is_own) {
             let excess = waiter.length.saturating_sub(LONGEST_WAIT);
+            let left = if scene.is_map_new { ABANDONED_FOR_A_MAP } else { ABANDONED };
             (*ends, waiter.length) =
-                ((*ends - excess).min(scene.now + ABANDONED), waiter.length - excess);
+                ((*ends - excess).min(scene.now + left), waiter.length - excess);
         }
         let is_first = self.waiters.is_empty() && self.deferred.is_none();
         if is_first && self.may_begin(ballot, scene) {

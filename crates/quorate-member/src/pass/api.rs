@@ -75,6 +75,11 @@ pub trait Host {
     /// Whether a peer says that it votes, though perhaps not in every namespace.
     fn is_voting(&self, peer: NodeId) -> bool;
 
+    /// Whether a peer has long answered nothing that passes have asked it.
+    fn is_silent(&self, _: NodeId) -> bool {
+        false
+    }
+
     /// Where its store's feed ends. Whatever it stores later comes at or after that.
     fn feed_end(&self) -> Position;
 

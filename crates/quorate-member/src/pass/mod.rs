@@ -366,6 +366,12 @@ impl Passes {
         self.follower.pace.note_clients(now, 0);
     }
 
+    /// Puts off a voter's whole listings while clients work off what has waited in a switch, and then spaces them.
+    pub fn put_off_listings(&mut self, until: Micros) {
+        self.view.lists_from = Some(until);
+        self.namespaces.for_each(|_| ());
+    }
+
     /// Has its own repair rest so much longer, in percent of its work, even while it has no clients.
     pub fn set_rest(&mut self, percent: u64) {
         self.follower.pace.rest_percent = percent;
@@ -487,6 +493,7 @@ impl Passes {
         let last = Vec::from_iter(self.view.nodes().filter(|_| !self.view.has_switched()));
         let was_among_voters = self.view.is_among_voters();
         self.view.regroup(group);
+        self.namespaces.for_each(|pass| pass.books_mut().acceptor.note_new_map());
         self.namespaces.for_each(Pass::forget_comparison);
         self.namespaces.for_each(|pass| pass.books_mut().enter_group(&self.view, &last));
         self.end_sessions();

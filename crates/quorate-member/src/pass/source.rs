@@ -174,6 +174,10 @@ impl Session {
         self.is_replaying
     }
 
+    pub(super) fn has_cursor(&self) -> bool {
+        self.cursor.is_some()
+    }
+
     pub(super) fn next_receipt(&self) -> Option<u64> {
         self.next_receipt
     }

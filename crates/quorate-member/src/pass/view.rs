@@ -43,6 +43,8 @@ pub(super) struct View {
     pub(super) is_provisional: bool,
     /// Some member votes by an override or a salvage, so another may hold a write's last copy.
     pub(super) is_overridden: bool,
+    /// Present after a switch: when a voter may begin its first whole listing.
+    pub(super) lists_from: Option<Micros>,
 }
 
 /// What every part may read during one event.
@@ -82,6 +84,7 @@ impl View {
             is_vouched_for: false,
             is_provisional: false,
             is_overridden: false,
+            lists_from: None,
         }
     }
 
@@ -105,6 +108,17 @@ impl View {
         }
         (self.scope, self.group) = (group.scope.digest(), group);
         self.end_wait();
+    }
+
+    /// How long it rests between pages. A newcomer follows closely, since whatever it lacks at the switch must be fetched
+    /// while nobody serves the keys.
+    pub(super) fn period(&self) -> Micros {
+        self.settings.period / if self.me().is_some() { 1 } else { 8 }
+    }
+
+    /// How long it waits for a missed batch to come from its writer, who sends none to a replica outside the group.
+    pub(super) fn wait_for_batch(&self) -> Micros {
+        if self.me().is_some() { self.settings.patience } else { 0 }
     }
 
     /// Whether it is a member of the group that votes on these slots.

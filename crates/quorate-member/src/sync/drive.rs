@@ -91,6 +91,11 @@ impl<S: Storage> Host for Replica<S> {
         self.peers.standing(peer).is_some_and(|it| it.is_voting())
     }
 
+    fn is_silent(&self, peer: NodeId) -> bool {
+        let since = self.peers.get(peer).and_then(|it| it.owes_since);
+        since.is_some_and(|it| it + self.tuning.passes.lateness <= self.now.steady)
+    }
+
     fn feed_end(&self) -> Position {
         self.store.feed_end()
     }
@@ -141,6 +146,9 @@ impl<S: Storage> Replica<S> {
             pass::Output::Ask(peer, message) => {
                 let (request, slot) = (self.peers.tick(), set.duty.first_slot());
                 set.followed.entry(peer).or_default().push_back((request, self.now.steady));
+                if let Some(Some(follower)) = self.peers.each.get_mut(&peer) {
+                    follower.owes_since.get_or_insert(self.now.steady);
+                }
                 let request = Request::Pass { request, slot, message: Box::new(message) };
                 self.sessions.outputs.push(Output::Send(peer, request));
             }

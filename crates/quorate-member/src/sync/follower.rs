@@ -187,6 +187,7 @@ impl<S: Storage> Replica<S> {
             match reply {
                 Reply::Pass { message, .. } if place == 0 => {
                     asked.pop_front();
+                    follower.owes_since = asked.front().map(|_| now);
                     asked.iter_mut().for_each(|(_, since)| *since = now);
                     set.passes.reply(peer, *message);
                 }

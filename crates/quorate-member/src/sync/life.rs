@@ -11,7 +11,7 @@ use crate::{Output, Replica};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::incarnation::{Condition, Incarnation};
-use quorate_protocol::map::{Map, MapError, NodeId, SignedMap, SlotSet};
+use quorate_protocol::map::{Map, MapError, NodeId, Phase, SignedMap, SlotSet};
 use quorate_protocol::storage::Storage;
 
 impl<S: Storage> Replica<S> {
@@ -148,10 +148,18 @@ impl<S: Storage> Replica<S> {
                 self.begin_wait();
             }
         }
-        match self.rearrange() {
-            Ok(()) => self.take_up_duties(),
-            Err(damage) => self.stop(Output::Damaged(damage)),
+        if let Err(damage) = self.rearrange() {
+            return self.stop(Output::Damaged(damage));
         }
+        let is_switching = |map: &Map| matches!(map.phase, Phase::Switching { .. });
+        if !is_same_map && (is_switching(&old.map) || is_switching(&self.state.map)) {
+            self.peers.report.switched_at = Some(self.now.steady);
+            // The operator of a busy cluster settles a switch after two seconds.
+            let pauses = if is_switching(&self.state.map) { 3 } else { 1 };
+            let until = self.now.steady + pauses * self.tuning.passes.lateness;
+            self.sets.each.iter_mut().for_each(|set| set.passes.put_off_listings(until));
+        }
+        self.take_up_duties();
     }
 
     /// Does what the state in effect asks of it, once the sets fit that.

@@ -52,6 +52,8 @@ pub(super) struct Follower {
     pub(super) listed: Option<Listing>,
     /// The request in flight, which is a fence unless it is listing, and when it was sent.
     pub(super) asked: Option<(RequestId, Micros)>,
+    /// Since when it has owed passes a reply, in any session.
+    pub(super) owes_since: Option<Micros>,
     /// When part of a long reply last came.
     pub(super) receiving_at: Micros,
     /// The requests that it has given up since the last late answer are among these.
@@ -92,6 +94,7 @@ impl Follower {
             listing: None,
             listed: None,
             asked: None,
+            owes_since: None,
             receiving_at: 0,
             given_up: 0..0,
             late_answers: 0,
@@ -220,7 +223,7 @@ impl Peers {
     pub(super) fn restart(&mut self) {
         self.merge = Merge::default();
         for follower in self.each.values_mut().flatten() {
-            (follower.fenced, follower.listed) = (None, None);
+            (follower.fenced, follower.listed, follower.resumes_at) = (None, None, None);
             follower.abandon(0);
         }
     }

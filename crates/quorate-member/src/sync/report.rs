@@ -26,6 +26,8 @@ const BACKLOG: u64 = 4096;
 const UNSURE: Micros = SECOND;
 /// How often a replica that votes looks whether it is behind.
 const REVIEW_INTERVAL: Micros = 200 * MILLISECOND;
+/// How often a newcomer looks whether it has merged, in the first second of a switch.
+const SWITCH_INTERVAL: Micros = 2 * MILLISECOND;
 /// A lag that has not fallen for this long gives no estimate of its end.
 const STANDSTILL: Micros = 10 * SECOND;
 /// How many namespaces one sweep looks at.
@@ -57,6 +59,8 @@ pub(super) struct Report {
     /// The same for its lowest since then.
     lowest: (Micros, u64),
     courtesy: Option<Courtesy>,
+    /// When a switch last began or ended.
+    pub(super) switched_at: Option<Micros>,
     /// How many fetched writes are in the commit in flight.
     pub(super) unlanded: u64,
     /// By namespace, the serial number of the set, and whether it is a claim's.
@@ -99,7 +103,13 @@ impl<S: Storage> Replica<S> {
         let is_adopting = matches!(self.state.map.phase, Phase::Switching { .. })
             && (self.state.is_adopting() || !has_resumed || hides_a_loss);
         let is_busy = is_behind || is_adopting || !self.state.is_voting() || !self.has_copied();
-        self.peers.review_at = now + if is_busy { RETRY } else { REVIEW_INTERVAL };
+        let is_awaited = self.peers.report.switched_at.is_some_and(|at| now < at + SECOND);
+        self.peers.review_at = now
+            + match is_adopting && is_awaited {
+                true => SWITCH_INTERVAL,
+                false if is_busy => RETRY,
+                false => REVIEW_INTERVAL,
+            };
         self.review_courtesy(lag);
 
         let report = &mut self.peers.report;

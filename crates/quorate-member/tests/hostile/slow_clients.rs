@@ -357,7 +357,7 @@ fn gets_from_afar(mut wired: Wired, trip: Micros) -> usize {
 
 #[test]
 fn a_route_that_grows_much_longer_throttles_its_client_for_two_seconds_at_most() {
-    for trip in [160 * MILLISECOND, 250 * MILLISECOND] {
+    for trip in [112, 160, 250].map(|it| it * MILLISECOND) {
         assert_eq!(gets_from_afar(Wired::new_at(trip / 2), trip), 2000, "{trip} from the start");
         assert_eq!(gets_from_afar(Wired::new(), trip), 2000, "{trip}");
     }

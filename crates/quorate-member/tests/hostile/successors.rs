@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quorate_engine::client::Operation;
 use quorate_member::Machine;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
@@ -14,6 +15,7 @@ use quorate_protocol::wire::{Cursor, Reply, Request};
 use crate::gains::{beside_another, install};
 use crate::group::{Group, OPERATOR, key};
 use crate::passes::{page, put, request, write};
+use crate::wired::Wired;
 
 /// Member 3 sends this to member 0.
 fn pass_on(group: &mut Group, request: Request) {
@@ -146,4 +148,35 @@ fn members_do_not_list_for_each_other_the_keys_that_they_have_given_away() {
         MILLISECOND
     });
     install(&mut group, switching);
+}
+
+/// The members only say that they are still merging, so the calls that go ahead succeed.
+#[test]
+fn few_writes_prepare_until_a_switch_is_over_or_half_a_second_has_passed() {
+    for ends in [true, false] {
+        let mut wired = Wired::new();
+        let (layout, epoch) = (wired.group.map.layout.clone(), wired.group.map.epoch());
+        let switch = Phase::Switching { previous: layout.clone(), since: epoch + 2 };
+        for phase in [Phase::Copying { next: layout }, switch] {
+            let body = MapBody { phase, ..wired.group.map.draft_next() };
+            install(&mut wired.group, body);
+        }
+        wired.tamper = Box::new(|_, replies| {
+            for reply in replies {
+                if let Reply::Standing(standing) = reply {
+                    Arc::make_mut(standing).adopting = true;
+                }
+            }
+        });
+        wired.run(10 * MILLISECOND);
+        (0..100).for_each(|key| wired.submit(key, Operation::put(vec![1])));
+        let mut saved_after = |time| {
+            wired.run(time * MILLISECOND);
+            for member in (0..4).filter(|_| ends) {
+                wired.hear(member, Reply::Standing(wired.group.replicas[member].standing().into()));
+            }
+            wired.ended.values().filter(|it| it.is_ok()).count()
+        };
+        assert_eq!([100, 100, 400].map(&mut saved_after), [8, if ends { 100 } else { 8 }, 100]);
+    }
 }

@@ -519,3 +519,16 @@ fn columns_and_runs_act_as_single_keys_do() {
         }
     }
 }
+
+#[test]
+fn just_after_a_new_map_a_writer_hardly_waits_for_its_own_turn() {
+    for (session, waits) in [(5, false), (6, true)] {
+        let mut rig = Rig::new();
+        assert_eq!(rig.prepare_key(ID, 5, 5 * SECOND, false), Promised);
+        rig.acceptor.note_new_map();
+        let again = Prepare { ballot: ballot(6), turn: 0, is_urgent: false };
+        assert_eq!(rig.acceptor.prepare(0, session, ID, again).0, Queued);
+        let later = rig.acceptor.prepare(20 * MILLISECOND, session, ID, again).0;
+        assert_eq!(later, if waits { Queued } else { Promised });
+    }
+}

@@ -23,6 +23,9 @@ use crate::status::{describe_wait, honest_denial, names, phase_name};
 pub(super) const DRAFT: &str = "map-draft";
 
 const POLL: Duration = Duration::from_millis(100);
+/// If a server takes so many writes in one such time, a switch is not settled until this much later.
+const BUSY: u64 = 32;
+const RECOVERY: Duration = Duration::from_secs(2);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 const ADVISE_EVERY: Duration = Duration::from_secs(10);
 /// Stragglers get as long again as the others took, and at least this.
@@ -382,6 +385,9 @@ impl Change {
             if progress.may_go_on() {
                 let grace = began.elapsed().max(LEAST_GRACE);
                 if progress.stragglers.is_empty() || now >= *grace_ends.get_or_insert(now + grace) {
+                    if matches!(self.map().phase, Phase::Switching { .. }) {
+                        self.let_clients_recover(&reports)?;
+                    }
                     return Ok(true);
                 }
             }
@@ -408,6 +414,18 @@ impl Change {
             // Asking less often as time passes keeps a long copy from costing the replicas much.
             thread::sleep((began.elapsed() / 10).clamp(POLL, REPORT_EVERY));
         }
+    }
+
+    /// Each map makes clients begin all their rounds again, which costs most while they work off what has waited
+    /// during a switch.
+    fn let_clients_recover(&mut self, before: &Reports) -> anyhow::Result<()> {
+        thread::sleep(POLL);
+        let writes = |reports: &Reports, node| reports.get(node).map_or(0, |it| it.counters.writes);
+        let after = self.reports()?;
+        if before.keys().any(|it| writes(&after, it).saturating_sub(writes(before, it)) >= BUSY) {
+            thread::sleep(RECOVERY);
+        }
+        Ok(())
     }
 
     fn offer(&mut self) -> anyhow::Result<()> {

@@ -259,6 +259,7 @@ impl<C: Cipher> Client<C> {
         let now = self.cx.now.steady;
         let mut next = Some(GroupId::MIN);
         self.next_departure = Micros::MAX;
+        self.cx.review_gate();
         self.cx.pacing.review(
             now,
             (self.cx.jobs.operations(), self.cx.tuning.large_lookup),
@@ -271,7 +272,8 @@ impl<C: Cipher> Client<C> {
             self.dispatch_to(group, host);
         }
         let lull = self.cx.pacing.lull(now, self.tasks.is_empty(), queueing);
-        self.next_departure = self.next_departure.min(lull);
+        self.next_departure =
+            self.next_departure.min(lull).min(self.cx.gate.next_wake().unwrap_or(Micros::MAX));
         if lull <= now {
             // The next poll comes at once, and sends what was held.
             self.cx.pacing.take_break(now);
@@ -436,6 +438,7 @@ impl<C: Cipher> Client<C> {
             };
             let Waiting { job, id, work, .. } = waiting;
             bytes += work.bytes();
+            let held = |row| Waiting { job, id, since: 0, deadline: 0, work: Work::Update(row, 0) };
             match work {
                 Work::Get { needs_value } => {
                     admitted_reads += usize::from(is_new);
@@ -448,11 +451,13 @@ impl<C: Cipher> Client<C> {
                     reads[number].needs_value |= needs_value;
                     reads[number].readers.push(job);
                 }
-                Work::Update(row, _) if !is_new => updated.push(row),
+                Work::Update(row, _) if !is_new => {
+                    updated.extend(self.cx.gate.admits(group, || held(row)).then_some(row))
+                }
                 Work::Update(row, _) => match self.rows.get_mut(row) {
                     Some(writes) if writes.is_waiting() => {
                         writes.admit(&mut self.cx, group);
-                        updated.push(row);
+                        updated.extend(self.cx.gate.admits(group, || held(row)).then_some(row));
                     }
                     _ => self.cx.queue(group).flow.end_write(),
                 },

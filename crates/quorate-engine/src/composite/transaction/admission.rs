@@ -42,14 +42,26 @@ pub(super) struct Admission {
     /// with no load, and lately.
     unloaded: Micros,
     usual: Micros,
+    /// When an attempt last ended, and when one last did after a stall, in which none had.
+    ended: Micros,
+    resumed: Micros,
     /// How much longer than twice the unloaded time that may take.
     slack: Micros,
 }
 
 impl Admission {
     pub(super) fn new(slack: Micros) -> Self {
-        let (taken, queue, usual) = Default::default();
-        Self { places: FIRST_PLACES, taken, queue, unloaded: Micros::MAX, usual, slack }
+        let (taken, queue, usual, ended, resumed) = Default::default();
+        Self {
+            places: FIRST_PLACES,
+            taken,
+            queue,
+            unloaded: Micros::MAX,
+            usual,
+            ended,
+            resumed,
+            slack,
+        }
     }
 
     /// Whether a transaction has waited so long that it might be cut off in its commit.
@@ -78,12 +90,19 @@ impl Admission {
     pub(super) fn time(
         &mut self,
         places: usize,
-        duration: Micros,
+        (began, duration): (Micros, Micros),
         (was_unloaded, may_grow): (bool, bool),
     ) {
-        // An attempt that spans a stall, or a pause of this process, says little of the next.
-        let sample = duration.min(2 * self.usual + 4 * self.slack);
-        self.usual = if self.usual == 0 { duration } else { (7 * self.usual + sample) / 8 };
+        // An attempt that spans a stall, or a pause of this process, says little of the next. The others that span
+        // the same one add nothing to that.
+        if began >= self.resumed {
+            let sample = duration.min(2 * self.usual + 4 * self.slack);
+            self.usual = if self.usual == 0 { duration } else { (7 * self.usual + sample) / 8 };
+        }
+        let quiet_since = std::mem::replace(&mut self.ended, began + duration).max(began);
+        if self.ended > quiet_since + self.slack {
+            self.resumed = self.ended;
+        }
         let is_unloaded = was_unloaded && self.is_unloaded();
         self.unloaded = if is_unloaded { duration } else { self.unloaded.min(duration) };
         // A hot key takes one attempt at a time, so fewer places would lower its rate and shorten no queue.
@@ -167,5 +186,23 @@ impl Drop for Places {
             it.admission.taken -= self.count;
             it.admission.advance(self.handle.now().steady, it.scheduler.has_crowd());
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_protocol::time::MILLISECOND as MS;
+
+    #[test]
+    fn one_stall_gets_no_transaction_refused_but_lasting_slowness_does() {
+        let (mut admission, mut now) = (Admission::new(125 * MS), 0);
+        let mut refuses_after = |duration: Micros| {
+            (0..50).for_each(|_| admission.time(5, (now, duration), (false, true)));
+            now += duration;
+            admission.is_too_late(Term { began: now, deadline: now + 1500 * MS }, now + 800 * MS)
+        };
+        let verdicts = [60, 60, 500, 60, 500, 500, 500].map(|it| refuses_after(it * MS));
+        assert_eq!(verdicts, [false, false, false, false, false, false, true]);
     }
 }

@@ -71,6 +71,25 @@ pub fn last_put(world: &mut World, hitch: Hitch) {
     });
 }
 
+/// A put is unfinished at the switch, so the newcomer would like every old member's answer.
+#[test]
+fn a_switch_does_not_wait_for_a_member_that_has_long_been_silent() {
+    super::passes(|world| {
+        world.abandoners.offers_are_lost = true;
+        world.begin_change(&[D]);
+        world.process(Host::Server(D)).paused_until = world.env.now + 60 * SECOND;
+        world.with_passes(|world| world.run_for(2 * SECOND));
+        world.sign_put(0, 0);
+        world.part(NEWCOMER, &[A]);
+        world.exchange(0, &[A, B]);
+        world.stop_user(0);
+        world.switch();
+        world.join(NEWCOMER, &[A]);
+        world.with_passes(|world| world.run_for(world.plan.replica.passes.period));
+        world.expect(world.servers[&NEWCOMER].serves().is_some(), "the newcomer still waits");
+    });
+}
+
 #[test]
 #[should_panic(expected = "a reader waits for a writer")]
 fn known_issue_a_saved_write_needs_a_writer_if_its_voters_heir_loses_its_disk() {

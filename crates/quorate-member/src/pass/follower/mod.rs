@@ -438,7 +438,10 @@ impl Follower {
     /// peers may be asked for it at once.
     fn batches_for(&self, cx: Context, peer: &Peer) -> Option<Vec<(Namespace, Digest)>> {
         let ((receipts, since), patience) = (&peer.missing, cx.view.settings.patience);
-        let waited = cx.now.checked_sub(since + patience).filter(|_| !receipts.is_empty())?;
+        let waited = cx
+            .now
+            .checked_sub(since + cx.view.wait_for_batch())
+            .filter(|_| !receipts.is_empty())?;
         if peer.pipeline.batches().is_some() {
             return None;
         }

@@ -69,7 +69,7 @@ impl Peer {
 
     /// Brings its next page forward if that is due soon, so that all peers come to be asked in one turn.
     pub(super) fn join_pull(&mut self, cx: Context) {
-        if self.pull_at <= cx.now + cx.view.settings.period / 2 {
+        if self.pull_at <= cx.now + cx.view.period() / 2 {
             self.pull_at = self.pull_at.min(cx.now.max(self.listed_at.1));
         }
     }
@@ -136,7 +136,7 @@ impl Peer {
             self.again.append(&mut self.unheard);
         }
         let is_urgent = has_more || !self.again.is_empty();
-        self.pull_at = cx.now + if is_urgent { rest } else { rest.max(cx.view.settings.period) };
+        self.pull_at = cx.now + if is_urgent { rest } else { rest.max(cx.view.period()) };
         self.listed_at.1 = self.listed_at.1.max(cx.now + rest);
         for report in reports {
             if let Some(pass) = namespaces.get_mut(&report.namespace) {
@@ -237,7 +237,7 @@ impl Peer {
     ) {
         let (unchosen, until) = &mut self.unchosen;
         if unchosen.is_empty() {
-            *until = cx.now + cx.view.settings.period;
+            *until = cx.now + cx.view.settings.period.min(2 * cx.view.period());
         }
         if !may_wait {
             self.missing.0.append(unchosen);

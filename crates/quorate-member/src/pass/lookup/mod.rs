@@ -359,11 +359,14 @@ impl Lookup {
         let (view, is_late) = (cx.view, self.deadline() <= cx.now);
         let votes = |it: &Heard| (it.member, it.stance.condition == Condition::Voting);
         if pass.is_basis(view, self.heard.iter().map(votes)) {
-            let extra = if view.has_switched() { view.settings.period } else { 0 };
-            self.last_call.get_or_insert(2 * cx.now - self.began + self.patience + extra);
+            let usual = 2 * cx.now - self.began + self.patience;
+            self.last_call.get_or_insert(usual.max(pass.awaits_old_group(view, usual)));
         }
         // Nobody asks an old group's members again, and one of them may be a moment from entering the epoch.
-        let may_come = |at| view.has_switched() && cx.host.is_voting(view.node_of(at));
+        let may_come = |at| {
+            let node = view.node_of(at);
+            view.has_switched() && cx.host.is_voting(node) && !cx.host.is_silent(node)
+        };
         let is_awaited = |at| {
             (pass.would_ask(at) || may_come(at)) && self.heard.iter().all(|it| it.member != at)
         };

@@ -55,6 +55,13 @@ impl Pass {
         }
     }
 
+    /// Until when lookups wait for the last members of a group that has switched. That is a period longer than the
+    /// first of them would, and only once, since nobody serves the keys meanwhile.
+    pub(in crate::pass) fn awaits_old_group(&mut self, view: &View, usual: Micros) -> Micros {
+        let until = usual + view.settings.period;
+        if view.has_switched() { *self.awaited_until.get_or_insert(until) } else { 0 }
+    }
+
     /// A hint that these keys are about to be used. Those of a run were mostly listed by the same members.
     pub(in crate::pass) fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
         let Some(first) = ids.clone().next() else { return };

@@ -59,6 +59,8 @@ pub(super) struct Pass {
     writers_seen: Option<(Micros, Micros)>,
     /// If the replica is outside the group, the first ballot of that group's last restore.
     group_restored: Option<Ballot>,
+    /// See [`Pass::awaits_old_group`].
+    awaited_until: Option<Micros>,
     next_tick: Micros,
     last_shown: Option<Shown>,
 }
@@ -84,6 +86,7 @@ impl Pass {
             last_ceiling: Ballot::ZERO,
             writers_seen: None,
             group_restored: None,
+            awaited_until: None,
             next_tick: 0,
             last_shown: None,
         };
@@ -150,7 +153,7 @@ impl Pass {
             self.forget_comparison();
         }
         self.unchecked = Hints::new(view.seed);
-        (self.has_merged, self.has_forgotten_keys) = (false, false);
+        (self.has_merged, self.has_forgotten_keys, self.awaited_until) = (false, false, None);
         self.group_restored = view.me().is_none().then(|| self.group_restored.unwrap_or_default());
         if view.me().is_none() {
             self.books.begin_merge(Condition::Lost);
@@ -310,7 +313,9 @@ impl Pass {
         let (source, settings) = (&self.sources[member], &view.settings);
         let due = source.session.listing_due(self.books.is_merging(), settings);
         let due = due.filter(|_| self.has_use_for_peers(view))?;
-        Some(if self.books.is_merging() { due } else { due.max(source.rests_until) })
+        let after_switch = view.lists_from.filter(|_| !source.session.has_cursor());
+        let turn = after_switch.map_or(0, |at| at + member as Micros * settings.period);
+        Some(if self.books.is_merging() { due } else { due.max(source.rests_until).max(turn) })
     }
 
     /// Whether it follows so many voters that it needs no other member, unless one of them lies or fails. A merge

@@ -64,6 +64,20 @@ fn a_member_that_serves_clients_compares_in_short_turns_and_within_its_share() {
 }
 
 #[test]
+fn a_member_with_no_clients_rests_if_it_is_told_to() {
+    let time = |rest| {
+        let mut bench = comparing();
+        bench.member.passes.set_rest(rest);
+        (0..5000).find(|_| {
+            bench.step();
+            bench.watermark() >= ballot(6)
+        })
+    };
+    let (unrested, rested) = (time(0).unwrap(), time(3000).unwrap());
+    assert!(rested > unrested + 100, "{rested} ms against {unrested}");
+}
+
+#[test]
 fn a_comparison_probes_the_index_twice_for_a_key() {
     // This disk's scan takes a probe too.
     assert!(turns(false, MILLISECOND).iter().sum::<Micros>() <= 3 * KEYS + 8);

@@ -73,9 +73,11 @@ impl Owner {
         let duration = self.handle.now().steady - began;
         let places = self.members.iter().map(|(member, _)| member.claims.len()).sum();
         self.handle.with(|it| match &result {
-            Ok(_) if self.deadlines.awaited.is_none() => {
-                it.admission.time(places, duration, (was_unloaded, !it.scheduler.is_backed_up()))
-            }
+            Ok(_) if self.deadlines.awaited.is_none() => it.admission.time(
+                places,
+                (began, duration),
+                (was_unloaded, !it.scheduler.is_backed_up()),
+            ),
             Err(Halt::KeyFailed(_, error) | Halt::Unknown(_, error))
                 if matches!(error.kind(), ErrorKind::Timeout | ErrorKind::Overloaded) =>
             {
