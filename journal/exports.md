@@ -25,6 +25,7 @@ It is a backup's design with one range: a mark, a scan, and increments. Those ru
 | Rule | Without it |
 |---|---|
 | The last increment is on disk before any line is removed | An increment also gives unchanged keys, such as an intent's premises. After a kill the next may not, and their lines would be gone |
+| An increment's record outranks the scan's, whichever was put aside first | A scan reads ahead. The first version let the later record win, and an export of over a minute had old long lists and torn transactions |
 | Heads and pages wait in `FILE.aside` | A page can be swept between the instant and its reading |
 | A run that resumes hashes what it keeps | An edited or replaced file would become part of a snapshot |
 | Its increments need the clocks only if a key has a deadline | An export from a machine with a wrong clock worked before |

@@ -20,7 +20,7 @@ pub fn unmarked(export: &[u8]) -> Vec<String> {
 }
 
 /// Waits until no write is so recent that an export would read it twice.
-fn let_writes_age(cluster: &TestCluster) {
+pub fn let_writes_age(cluster: &TestCluster) {
     let (client, settings) = (cluster.client(), Settings::new(std::env::temp_dir()));
     let began = std::time::Instant::now();
     loop {

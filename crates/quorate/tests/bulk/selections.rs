@@ -59,6 +59,8 @@ fn a_shard_of_the_same_namespace_reads_only_the_parts_that_it_needs() {
         client.execute(list.push_back((number..number + 20).map(element))).wait().unwrap();
     }
     let expected = contents(&cluster);
+    // Recent writes would all be in a step, which every shard reads.
+    super::exports::let_writes_age(&cluster);
     succeeds(shell(&cluster, "quorate backup-key key"));
     succeeds(quorate(&cluster, here, "backup b --recipient key.pub --shard 2/2"));
     let seconds = files(&here.join("b"), "part-");

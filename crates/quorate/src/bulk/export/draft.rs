@@ -65,6 +65,22 @@ pub(super) fn paths(file: &Path) -> [PathBuf; 2] {
     ["partial", "aside"].map(|it| file.with_added_extension(it))
 }
 
+/// The record that counts of each key that was put aside. Each came with whether an increment gave it.
+///
+/// A scan reads ahead, so it can give what it had read before an increment after that. Every increment outranks it.
+fn overlay_of(aside: &Partial, scratch: &Path) -> io::Result<Overlay> {
+    let records = [false, true].into_iter().flat_map(|wanted| {
+        let mut input = aside.reader().map(|it| BufReader::new(it.take(aside.length())));
+        let all = std::iter::from_fn(move || match &mut input {
+            Err(error) => Some(Err(io::Error::other(error.to_string()))),
+            Ok(input) => (!matches!(input.fill_buf(), Ok([])))
+                .then(|| <(bool, Id, Record)>::deserialize_reader(input)),
+        });
+        all.filter(move |it| it.as_ref().map_or(true, |it| it.0 == wanted))
+    });
+    Overlay::new(scratch, records.map(|it| it.map(|(_, id, record)| (id, record))))
+}
+
 impl<'a> Draft<'a> {
     pub(super) fn open(
         file: &Path,
@@ -180,8 +196,10 @@ impl<'a> Draft<'a> {
             patience.has_worked();
             match Record::of(self.client, entry).map(|it| it.map(Record::into_whole)) {
                 Ok(Some(Ok(whole))) => self.add_line(&whole)?,
-                Ok(Some(Err(piece))) => (scan.last_id().expect("it has given an entry"), piece)
-                    .serialize(&mut self.aside)?,
+                Ok(Some(Err(piece))) => {
+                    (false, scan.last_id().expect("it has given an entry"), piece)
+                        .serialize(&mut self.aside)?
+                }
                 Ok(None) => {}
                 Err(error) => self.reading.skip(error).map(|()| skipped += 1)?,
             }
@@ -229,7 +247,7 @@ impl<'a> Draft<'a> {
                 Ok(record) => record,
                 Err(error) => self.reading.skip(error).map(|()| Record::Absent)?,
             };
-            (id, record).serialize(&mut self.aside)?;
+            (true, id, record).serialize(&mut self.aside)?;
         }
         (*mark, self.skipped.1) = (increment.into_mark(), self.skipped.1.max(skipped));
         Ok(Ok(()))
@@ -237,12 +255,7 @@ impl<'a> Draft<'a> {
 
     /// Replaces the lines of the keys that were put aside. Returns how many damaged lists it has left out.
     fn mend(&mut self, mut mending: Mending) -> Result<u64> {
-        let mut input = BufReader::new(self.aside.reader()?.take(self.aside.length()));
-        let records = std::iter::from_fn(|| match input.fill_buf() {
-            Ok([]) => None,
-            _ => Some(<(Id, Record)>::deserialize_reader(&mut input)),
-        });
-        let overlay = Overlay::new::<io::Error>(&self.settings.temp_dir, records)?;
+        let overlay = overlay_of(&self.aside, &self.settings.temp_dir)?;
         let mut find = overlay.finder();
         while mending.step((&self.partial, &self.aside), |name| find(&self.client.id(name)))? {
             self.save(Stage::Mending(mending))?;
@@ -263,4 +276,23 @@ impl<'a> Draft<'a> {
         }
         Ok(damaged)
     }
+}
+
+#[test]
+fn an_increment_outranks_what_the_scan_had_read_ahead() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut aside = Partial::open(&directory.path().join("aside")).unwrap();
+    let record =
+        |value: &str| Record::Key("k".into(), quorate_client::Content::string(value.into()));
+    for (is_change, id, value) in
+        [(true, 1, "new"), (true, 1, "newer"), (false, 1, "old"), (false, 2, "only")]
+    {
+        (is_change, Id([id; _]), record(value)).serialize(&mut aside).unwrap();
+    }
+    aside.flush().unwrap();
+    let overlay = overlay_of(&aside, directory.path()).unwrap();
+    assert_eq!(
+        Vec::from_iter(overlay.records().map(Result::unwrap)),
+        ["newer", "only"].map(record)
+    );
 }
