@@ -36,13 +36,14 @@ On 56 machines a hot put then took 1.4 to 2 times a cold one, and no call timed 
 
 ## Payments that share a payer
 
-The next run at full size lost half of its payments with idle cores. There were four causes.
+The next run at full size lost half of its payments with idle cores. There were five causes.
 
 1. **All waiting transactions became one attempt,** so a rival at one payer's key held up every merchant. Now only those that their keys connect are merged. Through two saturated gateways that cost nothing: 663 and 632 payments a CPU-second, against 635 and 639. The p99 of cold merchants fell from 483 and 522 ms to 299 and 352.
 2. **A merchant had several homes.** A transaction went by the most used of its *hot* keys, and a gateway knew as hot only the keys at which it had met a rival itself, or that had led before. So one chose the balance, another the history, and a third a payer who had once collided.
    Each such choice made more rivals. Now a count-min sketch counts every key of every transaction, and the most used leads. This was found by reading.
 3. **Homes were dealt by group,** so three quarters of the payments that met at a payer were at different homes. Now all transactions share the first gateway until that is busy.
 4. **A home that left any key lost all followers** to their origins, whose attempts then got in its way. Followers now go wherever their leader's share has gone.
+5. **So did a home with a backlog,** since hot writes counted against the followers' room. The origins' small attempts then took the cores and the payers' keys, so the backlog never ended. Only followers count now. A counter showed this: the home's followers fell to none while it was half idle.
 
 These are payments alone, from 6,000 payers through 16 gateways at a round trip of 36 ms, and 1,000 a second. The runs were a minute apart.
 
@@ -52,6 +53,14 @@ These are payments alone, from 6,000 payers through 16 gateways at a round trip 
 | With 1 and 2 | 389 and 582; on a busier machine 1,753 and 1,974 | 56; 1,425 |
 | With 1, 2 and one home that leaves nothing | 183 and 231 | 0 |
 | The same, but it may leave keys, without 4 | 262 and 610 | 104 |
+| With 1 to 4 | 226 and 283 | 0 |
+
+At 2,000 a second from 20,000 payers and a round trip of 20 ms, every way of dealing homes still collapsed until 5. Each of these runs followed 4 s at 300 a second.
+
+| Build | Served, a second | p50 and p99 to hot merchants, ms | Errors | A CPU-second |
+|---|---|---|---|---|
+| With 1 to 4 | 1,348 | 930, failed | 4,822 | 221 |
+| With 1 to 5 | 1,990 | 206, 365 | 0 | 615 |
 
 The keys that only updates use have no such ties. They are still dealt by group, from the fourth gateway on, so that the home of the payments has no others.
 
@@ -69,7 +78,8 @@ With 1 and the first of these, a frozen home's other callers had a p99 of 183 ms
 
 ## What stands between this and the floor
 
-- **A cold start.** When 16 gateways begin at the full rate, their first attempts contend until the roster has an entry, and a few hundred payments fail in the first two seconds.
+- **A cold start.** When 16 gateways begin at the full rate, their first attempts contend until the roster has an entry, and 200 to 400 payments fail in the first seconds.
+- **Followers still run at their origins** beyond 2,048 at one home, so a longer backlog could feed itself as in 5.
 - **A hot update's consent.** With 14,000 a second at one home, 90 to 104 ms of each write's 124 to 147 passed before its consent was complete. Each update has its own future, question and answer on the one thread that serves the links.
 - **Readers that lock.** An `MGET` of keys that keep changing takes their turns at the home for 240 to 330 ms, and some failed while that crowd formed.
 - **One thread runs all of a home's transactions,** at about 280 µs a payment. Helper clients could take them by their leaders, but would meet at the payers as two homes do.

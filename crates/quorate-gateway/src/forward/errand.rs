@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::homes::{Kind, Leader, Route};
-use super::link::Sent;
+use super::link::{Place, Sent};
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::budget::Reservation;
 use crate::call::Call;
@@ -71,6 +71,7 @@ struct Trip {
     key: Leader,
     caller: Caller,
     sent: Sent,
+    _place: Option<Place>,
 }
 
 impl Homes {
@@ -182,7 +183,7 @@ impl Errand {
     fn set_out(
         &self,
         homes: &Homes,
-        Route { key, hot, link }: Route,
+        Route { key, hot, link, place }: Route,
         latest: Instant,
     ) -> Option<Trip> {
         let (work, judge, room) = match &self.operation {
@@ -203,7 +204,7 @@ impl Errand {
         let job = Job::Write { hot: hot.filter(|_| !is_read), caller: caller.describe(), work };
         let assent = Assent { caller: caller.clone(), latest, room, given: None };
         homes.sent.inc();
-        Some(Trip { key, caller, sent: link.run(job, self.deadline, Some(assent)) })
+        Some(Trip { key, caller, sent: link.run(job, self.deadline, Some(assent)), _place: place })
     }
 
     async fn follow(
@@ -214,7 +215,7 @@ impl Errand {
     ) -> Result<Found, Self> {
         let (timeout, overdue) = (homes.settings.timeout, Failure::not_applied(OVERDUE));
         loop {
-            let Trip { key, caller, sent } = trip;
+            let Trip { key, caller, sent, _place } = trip;
             let link = sent.link.clone();
             let (finish, assent) = sent.finish(timeout_at(latest, caller.has_left())).await;
             if matches!(finish, Finish::Failed(_) | Finish::Unknown) {

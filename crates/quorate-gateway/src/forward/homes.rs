@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::hot::HotKeys;
-use super::link::{Link, Peer};
+use super::link::{Link, Peer, Place};
 use super::patience::Patience;
 use super::resolver::Resolver;
 use super::share::{Share, Sharer};
@@ -39,7 +39,7 @@ const CROWD: usize = 4;
 /// While so many of a gateway's last 64 transactions had hot keys, the others *follow* them to the homes. Run
 /// here, they would make small batches, and hold up a home's large attempts on keys that are not yet hot.
 const FOLLOWED: u32 = 8;
-/// A gateway with more jobs than this at one home batches well enough by itself, and keeps the rest.
+/// A gateway with more followers than this at one home batches well enough by itself, and keeps the rest.
 const BATCH: usize = 256;
 /// All gateways together send a home no more followers than this at a time.
 const FOLLOWERS: usize = 2048;
@@ -100,6 +100,7 @@ pub(super) struct Route {
     /// The key that it keeps hot, unless it only follows.
     pub(super) hot: Option<Id>,
     pub(super) link: Arc<Link>,
+    pub(super) place: Option<Place>,
 }
 
 struct Routes {
@@ -227,15 +228,14 @@ impl Homes {
         };
         let link = state.home_of(key, now)?;
         if !is_hot {
-            let room = (FOLLOWERS / gateways).min(BATCH);
-            let link = link.filter(|it| it.has_room(room))?;
-            return Some(Route { key, hot: None, link });
+            let place = link.as_ref()?.take_follower((FOLLOWERS / gateways).min(BATCH))?;
+            return Some(Route { key, hot: None, link: link?, place: Some(place) });
         }
         let hot = if kind == Kind::Update { ids[0] } else { key.id };
         if link.is_none() {
             state.hot.host(hot, self.settings.nonce, now);
         }
-        Some(Route { key, hot: Some(hot), link: link? })
+        Some(Route { key, hot: Some(hot), link: link?, place: None })
     }
 
     /// Notes how long it has taken over another gateway's write.

@@ -67,10 +67,14 @@ pub(super) struct Peer {
     pub(super) home: Option<(u64, Arc<Homes>)>,
 }
 
+/// A link has a follower for as long as this is kept.
+pub(super) type Place = Arc<()>;
+
 pub(super) struct Link {
     address: String,
     state: Mutex<State>,
     wanted: Notify,
+    followers: Place,
     /// Its one permit is held while the peer is being checked.
     checks: Arc<Semaphore>,
     /// Whether the peer has failed its last check.
@@ -170,6 +174,7 @@ impl Link {
             address: peer.address.clone(),
             state,
             wanted: Notify::new(),
+            followers: Place::default(),
             checks,
             is_avoided,
             links_up,
@@ -220,10 +225,11 @@ impl Link {
         state.phase == Phase::Up
     }
 
-    /// Whether it is prompt, and has fewer jobs than this.
-    pub(super) fn has_room(&self, most: usize) -> bool {
-        let state = self.state();
-        !state.is_late && state.jobs.len() < most
+    /// A place for a follower, if it is prompt and has fewer than `most`. Hot writes don't count: behind a backlog
+    /// of those, followers that ran at their origins would get in the home's way, and keep it from catching up.
+    pub(super) fn take_follower(&self, most: usize) -> Option<Place> {
+        let has_room = !self.state().is_late && Arc::strong_count(&self.followers) <= most;
+        has_room.then(|| self.followers.clone())
     }
 
     pub(super) fn run(

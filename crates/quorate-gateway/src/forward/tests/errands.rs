@@ -289,6 +289,18 @@ async fn a_transaction_that_waits_at_its_origin_goes_home_once_its_key_is_hot() 
 }
 
 #[tokio::test]
+async fn only_other_followers_take_a_followers_room() {
+    let (scene, _kept) = Scene::new().await;
+    let _backlog = Vec::from_iter((0..300).map(|_| scene.write()));
+    let follow = |number: usize| {
+        scene.homes.route([&Bytes::from("k")].into_iter(), Kind::Transaction);
+        scene.homes.route([&Bytes::from(number.to_string())].into_iter(), Kind::Transaction)
+    };
+    assert_eq!(Vec::from_iter((0..300).map_while(follow)).len(), 256);
+    assert!(follow(0).is_some());
+}
+
+#[tokio::test]
 async fn cold_transactions_follow_only_while_many_are_hot() {
     let (scene, _kept) = Scene::new().await;
     let goes = |name: &'static str, is_transaction| {
