@@ -19,24 +19,33 @@ pub struct Plan<'a> {
     pub marks: marks::Change,
 }
 
+/// A rule for generations can drop a record, and spare the higher write that it replaced.
+fn may_vanish(top: &Option<Held>) -> bool {
+    top.as_ref().is_none_or(|it| it.header().ballot.form == Form::Record)
+}
+
 impl<'a> Plan<'a> {
     /// The caller must hold the appender until the frame is shown, so that no top moves.
     pub fn new(state: &State, commit: &'a Commit) -> Self {
-        let mut restated = Vec::new();
+        let (mut restated, mut has_vanishing) = (Vec::new(), false);
         for &(namespace, ref update) in &commit.updates {
             restated.reserve(update.keys.len());
             for &(id, ref change) in &update.keys {
-                if let Change::State(fingerprint, _) = change {
-                    restated.push((Key { namespace, id }, *fingerprint));
+                match change {
+                    Change::State(fingerprint, _) => {
+                        restated.push((Key { namespace, id }, *fingerprint))
+                    }
+                    Change::Top(write, _) => has_vanishing |= may_vanish(write),
                 }
             }
         }
         let count: usize = commit.updates.iter().map(|(_, update)| update.keys.len()).sum();
         let mut stored = state.positions(&restated).into_iter();
 
-        // The tops that this commit has changed so far, as indexes of its writes.
+        // The tops that this commit has changed so far, as indexes of its writes. Most commits never ask.
+        let looks_back = has_vanishing || !restated.is_empty();
         let mut changed = HashMap::<_, Option<u32>, _>::with_capacity_and_hasher(
-            count - restated.len(),
+            if looks_back { count - restated.len() } else { 0 },
             RandomState::with_seed(rand::random::<u64>() as usize),
         );
         let mut writes = Vec::<&Held>::with_capacity(count - restated.len());
@@ -59,15 +68,12 @@ impl<'a> Plan<'a> {
                         }
                     }
                     Change::Top(write, new) => {
-                        let earlier =
-                            changed.insert(name, write.as_ref().map(|_| writes.len() as u32));
-                        // A rule for generations can drop a record, and spare the higher write that it replaced.
-                        let may_vanish =
-                            write.as_ref().is_none_or(|it| it.header().ballot.form == Form::Record);
+                        let index = write.as_ref().map(|_| writes.len() as u32);
+                        let earlier = looks_back.then(|| changed.insert(name, index)).flatten();
                         let has_top = || {
                             earlier.map_or_else(|| state.entry(&key).is_some(), |it| it.is_some())
                         };
-                        if may_vanish && has_top() {
+                        if may_vanish(write) && has_top() {
                             marks.erasures.push(Erasure { key, before: next });
                         }
                         if let Some(write) = write {
