@@ -68,6 +68,21 @@ What is left is mostly the members'. With one gateway sending, an honest member'
 
 The first spill of a list also took a round to read the number of slots. That read now goes beside the probes.
 
+## With all of this
+
+These have the other changes of their day too, up to `425d66fd`. Each is one run.
+
+| Load | A CPU-second | Gateways' µs | kB | p50 and p99, ms |
+|---|---|---|---|---|
+| Payments | 738 | 517 | 65 | 142, 315 |
+| [The ledger](../docs/wallet.md#a-cheaper-payment-with-holds-and-refunds), which is another recipe | 1,087 | 365 | 48 | 95, 197 |
+| 560 payments a second | 235 | 1,309 | 76 | 39, 61 |
+| The same on 0.4.1's release build | 141 | 1,635 | 288 | 25, 75 |
+
+So the targets for the gateway, for bytes and for light payments are all missed. A lone payment's median was 178 ms at a round trip of 50, on busy cores.
+
+Valkey's tests of strings, lists, `MULTI`, expiry and scripts passed as before.
+
 ## Turned down
 
 | Idea | Why |

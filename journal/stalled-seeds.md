@@ -182,7 +182,7 @@ The table has what the traces of some stalls show. Seeds below 10300000 ran on c
 
 | Seeds | What the trace shows |
 |---|---|
-| 10254185 | Members had room for one open write. Two held one key's, and two held another's, so each pair refused the other key's prepares as busy. The live call's prepares were not urgent, and nothing was written for 45 s |
+| 10254185 | Members had room for one open write. Two held one key's, and two held another's, so each pair refused the other key's prepares as busy. The live call's prepares were not urgent, and nothing was written for 45 s. Seed 154 with eras did the same at `425d66fd`. Members offered both keys to that call's client 250 times, and its deciding writes seem to have queued behind its ordinary calls |
 | 10252136, 10279578 | Members had room for three open writes and two prepares, or for one open write. The audit's writes came up to 16 s apart. Whether that is a regression is not known |
 | 10262243, 10267558, 10300834, 10314495, 10317020, 10325507, 10350619 | A switch or a voter's merge came soon after the write, and left copies in place of votes. They look like [the lost vote](bugs/switch-discards-votes.md#what-stays-open), but the check is meant to excuse a voter's reboot. In 10267558 the third accept came after another voter had rebooted. In 10317020 a newcomer stored the write as final, and later as a copy |
 | 10337703, 10355973, and 10271276, 10276714 and 10281924 with `--eras` | `status` calls a liar `unverified` in the hostile namespace. In the last three its ceiling is in an era that honest members lack, and in 10271276 it alone is in a restore that the operator did sign |
