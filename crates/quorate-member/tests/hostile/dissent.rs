@@ -1,8 +1,9 @@
 //! What one member's word about a key costs a write that the others carry.
 
-use quorate_engine::client::{Decision, Operation, Write};
+use quorate_engine::client::{Decision, Operation, Replacement, Write};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
+use quorate_protocol::formats::write::Flags;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{Reply, Request};
@@ -80,4 +81,27 @@ fn an_offer_is_withdrawn_only_for_a_member_whose_promise_it_has_counted() {
         wired.run(3 * STEP);
         assert_eq!(wired.last_lost.is_some(), is_withdrawn, "{lost}");
     }
+}
+
+#[test]
+fn puts_over_flagged_values_stay_in_their_columns_and_others_fetch_nothing() {
+    let mut wired = warmed();
+    let mut write = |keys: std::ops::Range<usize>, operation: fn() -> Operation| {
+        let before = (wired.client.counters().reviews, wired.down.carried);
+        keys.clone().for_each(|key| wired.submit(key, operation()));
+        keys.for_each(|key| _ = wired.finish(key).unwrap());
+        (wired.client.counters().reviews - before.0, wired.down.carried - before.1)
+    };
+    write(0..200, || {
+        let flags = Flags { is_blind: false, is_intent: true };
+        Write::new(move |_| {
+            Decision::Write(Replacement { flags, ..Replacement::new(vec![1; 300]) })
+        })
+        .into()
+    });
+    let put = || Operation::put(vec![2; 1000]);
+    let (first, second) = (write(0..100, put).0, write(100..200, put).0);
+    assert!(first >= 100 && second < 50, "{first} {second}");
+    let bytes = (0..20).map(|_| write(0..200, put).1).last().unwrap();
+    assert!(bytes < 200 * 500, "{bytes}");
 }

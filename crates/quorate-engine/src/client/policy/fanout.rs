@@ -21,6 +21,9 @@ const WAITS_OF_CAUTION: Micros = 8;
 const TOLERATED_SPLITS: (u32, u32) = (8, 3);
 /// One such lookup in this many goes to every member anyway, which keeps their delays known.
 const SURVEY_EVERY: u32 = 16;
+/// An overwrite must read a value that has the intent flag, as a gateway's have, and leaves its column if none came.
+/// That costs about as much as fetching so many values in vain. The second number is the most that are saved up.
+const VALUES_PER_FLAG: (usize, usize) = (8, 4096);
 
 /// A client that paces its batches risks a second round for any lookup if that takes no longer than this.
 const NEAR: Micros = 2 * MILLISECOND;
@@ -42,6 +45,8 @@ pub(crate) struct Fanout {
     since_survey: u32,
     /// How many lookups must yet agree, to make up for those that were split.
     owed: u32,
+    /// For how many more overwrites it asks for the old values, in case they have the intent flag.
+    spare_values: usize,
 }
 
 impl Fanout {
@@ -49,6 +54,18 @@ impl Fanout {
     pub(crate) fn next_is_narrow(&mut self, now: Micros) -> bool {
         self.since_survey = (self.since_survey + 1) % SURVEY_EVERY;
         self.since_survey > 0 && now >= self.wide_until
+    }
+
+    /// Notes that an overwrite needs its old value.
+    pub(crate) fn met_flag(&mut self) {
+        self.spare_values = (self.spare_values + VALUES_PER_FLAG.0).min(VALUES_PER_FLAG.1);
+    }
+
+    /// Whether the next column of so many overwrites asks for their old values.
+    pub(crate) fn expects_flags(&mut self, keys: usize) -> bool {
+        let had = self.spare_values;
+        self.spare_values = had.saturating_sub(keys);
+        had >= keys
     }
 
     /// Notes that one of the best 2f+1 has failed a lookup. `hedge` is the group's usual wait.

@@ -102,6 +102,8 @@ impl Lookup {
     ) -> Self {
         let (now, quorum, may_narrow) =
             (cx.now.steady, cx.quorum(), cx.may_narrow(round.group, reads.len()));
+        let are_overwrites = prepare.is_some() && reads.iter().all(|read| !read.needs_value);
+        let asks_all = are_overwrites && cx.group(round.group).fanout.expects_flags(reads.len());
         let ranking = &cx.group(round.group).ranking;
         let (patience, size) = (ranking.signal.patience() as u32, round.members.len());
         let (best, sources) =
@@ -109,8 +111,9 @@ impl Lookup {
         reads.sort_by_key(|read| !read.needs_value);
         let valued = reads.partition_point(|read| read.needs_value);
         // A counting sort makes each member's share one run of the column.
-        let owners: Vec<_> =
-            reads.iter().map(|it| it.needs_value.then(|| source_of(&it.id, sources))?).collect();
+        let owner =
+            |it: &Wanted| (asks_all || it.needs_value).then(|| source_of(&it.id, sources))?;
+        let owners: Vec<_> = reads.iter().map(owner).collect();
         let mut shares: SmallVec<[(u16, u16); 10]> = smallvec::smallvec![(0, 0); size];
         owners.iter().flatten().for_each(|&place| shares[place].1 += 1);
         shares
@@ -130,7 +133,7 @@ impl Lookup {
         let is_large = may_narrow && best.len() == quorum && !ranking.needs_straggler;
         let best = if is_large { best.into() } else { SmallVec::new() };
         let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
-        let blind = (ids.len() - valued) as u16;
+        let blind = if asks_all { 0 } else { (ids.len() - valued) as u16 };
         let asked = wire::Lookup { reads: ids, patience, prepare, blind };
         Self {
             open,
@@ -245,7 +248,7 @@ impl Lookup {
         for place in recruits {
             // If no member had a session when the batch began, the first gives every value.
             if self.shares.iter().all(|&(_, end)| end == 0) {
-                self.shares[place] = (0, self.valued as u16);
+                self.shares[place] = (0, self.asked.len() as u16 - self.asked.blind);
             }
             let (lookup, values) = (self.asked.clone(), self.shares[place]);
             round.ask(cx, place, Request::Lookup { request: round.request, lookup, values });

@@ -80,6 +80,9 @@ impl Lookup {
         {
             Read { write: None, watermark: view.watermark, missing_under: None }
         } else {
+            if number >= self.valued {
+                cx.group(cx.group_of(&key.id)).fanout.met_flag();
+            }
             let source = self.source(number);
             let shown = |place| match self.cell(place, number)? {
                 Cell::Value(write) => columns::matches(key, write, agreed),
