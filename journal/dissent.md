@@ -2,9 +2,7 @@
 
 ## The problem
 
-The library's put took its own process 18 to 28 µs in some runs, and 66 or 109 in others. In a slow run half of the profile was the code for contested writes, although only 1 to 2% of the puts met a rival.
-
-Counters showed why. A call went on *alone* at the first verdict about its key from any member. That allocates a round, and runs the proposer's whole tally at each later message and vote.
+Only 1 to 2% of uniform writes meet a rival, but counters showed 7% in the code for contested ones. A call went on *alone* at the first verdict about its key from any member. That allocates a round, and runs the proposer's whole tally at each later message and vote.
 A liar that says "preempted" of every key so multiplied every write's cost, for as long as it was in that mood. And one that changed its incarnation withdrew every standing offer, even those whose columns had never counted it. Each such call then prepared again with ten messages.
 
 ## The options
@@ -33,6 +31,17 @@ Both builds ran `put` and `set` for 8 s each, at the same time on three cores, w
 | The gateway's µs for a `SET` | 40.6 | 32.1 |
 | The library's µs for a put | 24.9 | 23.0 |
 
-That run's liars were mild during the puts. The gain is the slow runs' absence, and it is nothing without liars.
+That run's liars were mild during the puts. The gain is nothing without liars.
 
 **The cost** falls on a write that one honest member refuses while f others are silent. It is made again about one vote trip later than before.
+
+## Puts over a gateway's values
+
+The library's put took its own process 18 to 28 µs in some runs, and 43 to 109 in others. The change above was made for that, and did not mend it. The slow runs were those that followed `SET`s.
+
+A gateway's value has [cutoffs](given-up-writes.md), and so the intent flag, and a put must read such a value. Its column had asked for none, so half of the keys left it, prepared again and fetched alone.
+
+Each such key now earns its group eight values, up to 4,096, and a column of overwrites asks for all of its values if that many have been earned. So a client asks while over an eighth of its keys need it.
+A key without the flag neither waits for its value nor opens it. Asking always would cost every put a read, and a second lookup would cost a round.
+
+In `bench/main-job` on three cores, with `set` before `put`, the library's process went from 44.8 to 20.4 µs a put, and the whole from 6,700 to 11,800 a CPU-second. That is one run each, and the `SET`s before them differed by a fifth.
