@@ -16,10 +16,30 @@ A throwaway patch logged every call's times, each server's standing, each attemp
 | [Every map stalled the writes in flight for 250 ms](bugs/new-map-stalls-writes.md) | Their old turns lapse after 10 ms | The p99 of the half second of a replacement's switch was 172 ms, and not 331 |
 | [One stall got the next transactions refused](bugs/one-stall-refuses-transactions.md) | A stall raises the usual time only once | It had caused 49 of 49 errors in a replacement at 20 ms |
 | The home's client thread was the bottleneck after the switch. It saw round trips of 30 ms where other gateways saw 3. A thousand calls had left their columns, and the settled map made them all begin again | Only eight calls a group prepare until the members' bounds admit the client's ballots. `apply` rests two seconds before it settles a busy cluster. Voters put off their whole listings | Together: the median payment was back under 150 ms after 250 ms, and not after 1,000. These three were not timed apart |
+| The new group's hot keys moved to a second home at the switch, and the two homes' attempts met at customers' keys | [One home](homes.md) until it is busy | A p99 of 373 ms with one home, and 541 with two |
 | A newcomer has no clients, so nothing paced its copy. Ten of them took every core | It rests in proportion to its waits for a core | 1,850 errors during the copy became 0 to 190, nearly all in the second in which ten processes start. **The copy takes three times as long on busy cores** |
 
 Those runs counted every wait. But waking up takes 10 to 20% of the running time even beside idle cores, which made a voter's catching up two to three times slower. So the first 25% are now free, and the rest counts 24 times.
 The rest halves whenever the backlog has not shrunk in two seconds. Otherwise live writes could outrun a copy for ever.
+
+## Results
+
+These had three `mixed` liars and 3,000 customers. Cells are the payments' p99 in ms, and in brackets any failed calls. Beside liars, it is liars that are killed or frozen. All but the last column are from before the last changes to the homes, the passes and the rest.
+
+| Case | 2 ms, 5,400 a second | 20 ms, 3,600 a second | 2 ms, at the end |
+|---|---|---|---|
+| None | 100 | 246 | 90 |
+| A server is killed | 101 | | |
+| A server is frozen | 114 | 247 | |
+| An honest server loses two thirds of its CPU | 142 | 328 | |
+| A server is rebuilt | | 268 | |
+| A provider leaves and returns | **203** | | |
+| The liars restart in turn | | 317 | |
+| A server is replaced | | 365 | **276** |
+| A group is added | | **750 (26)** | **496** |
+
+So no call failed at the end, but **the p99 still more than doubles** in a replacement, a provider's return and a new group. The 26 were attempts of two homes that met, which all transactions' sharing one home has since addressed. That case was not run again at 20 ms.
+On four crowded cores, `bench/gateway-change` failed no call, where it had failed up to 179 payments. A slow server does slow every gateway beside liars, since a quorum then needs it: a get's p99 rose from 25 to 49 ms. With no liars it stayed near 15 ms.
 
 ## What lost
 
@@ -33,9 +53,10 @@ The rest halves whenever the backlog has not shrunk in two seconds. Otherwise li
 ## What is left
 
 - **Twenty servers on the same eight cores** have a p99 of 110 to 190 ms with no change under way, against 80 for ten. Newcomers that only follow cost about as much. So on one machine the aim is out of reach for a new group, whatever the switch costs.
-- **A second home.** The new group's hot keys move to another gateway at the switch, and the two homes' attempts then meet at customers' keys. With one home for both groups, the same build had a p99 of 373 ms, against 541.
+- **A process that starts** takes about 0.3 s of CPU, a third of it in page faults, before any backlog makes it rest. That is the slowest second of a new group and of a provider's return on one machine.
 - **Calls that begin again each take a ballot of their own,** in messages of their own. In columns, at one ballot, they would cost a tenth and could not wait for each other.
 - **A split makes a member's acceptors anew,** so even keys that stay have their ballots refused once, and lose their recent headers.
+- **An update that lost just before its key moved** can still end as unknown. Close following narrows that to some tens of ms, but the cure is to ask the old owners for headers, which was not built.
 - **A copy takes all live writes by listing and lookup,** at about 80 µs each, since a newcomer drops the receipts of batches that it lacks until its listing ends.
 
 ## A provider that is cut off in silence
