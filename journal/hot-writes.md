@@ -76,11 +76,14 @@ And a waiting transaction reserves all of its keys, so one that waits for its pa
 
 With 1 and the first of these, a frozen home's other callers had a p99 of 183 ms and a p99.9 of 317, against 241 and 381 (`CASES=freeze-home RATE=4000 bench/failures`). Neither had an error.
 
+In a network namespace, the home of four gateways was cut off from the servers for 3.5 s. Before, each other gateway failed about 40 calls, four of them as unknown, and served almost nothing more. Now none failed, and the longest took 546 ms.
+
 ## What stands between this and the floor
 
 - **A cold start.** When 16 gateways begin at the full rate, their first attempts contend until the roster has an entry, and 200 to 400 payments fail in the first seconds.
 - **Followers still run at their origins** beyond 2,048 at one home, so a longer backlog could feed itself as in 5.
 - **A hot update's consent.** With 14,000 a second at one home, 90 to 104 ms of each write's 124 to 147 passed before its consent was complete. Each update has its own future, question and answer on the one thread that serves the links.
-- **Readers that lock.** An `MGET` of keys that keep changing takes their turns at the home for 240 to 330 ms, and some failed while that crowd formed.
+- **Readers that lock.** An `MGET` of keys that keep changing takes their turns at the home for 240 to 330 ms, and 65 of them failed in the last run. That had 44,000 writes a second, of which none failed or took over 500 ms, but the third key's took up to 643.
+- **One merchant** gets 5,300 to 6,100 transfers a second from 1,024 callers on eight cores, through one, two or eight gateways, as it did before this work. One of four runs through one gateway failed 470 calls, which was not traced.
 - **One thread runs all of a home's transactions,** at about 280 µs a payment. Helper clients could take them by their leaders, but would meet at the payers as two homes do.
 - **One queue for each key** was not built. The line, carrying, the combiner and the windows all remain.

@@ -99,3 +99,19 @@ fn a_write_that_has_consent_can_be_ended_and_is_then_not_made_again_without_more
         assert!(!value(&other, name).contains('b'));
     }
 }
+
+/// Servers that have restarted refuse the write, and the home shuts it out with a placeholder. No refusal may stop that.
+#[test]
+fn a_preempted_write_of_an_absent_key_is_shut_out_without_consent() {
+    let mut cluster = TestCluster::start(1);
+    let home = cluster.client();
+    let origin = Origin::append(&home, "k", b'a');
+    let (first, answer) = origin.question();
+    cluster.servers.iter_mut().for_each(|server| server.start(|replica| replica));
+    cluster.wait_until_voting();
+    answer.send(true).unwrap();
+    let (second, is_applied) = origin.answer_all(true);
+    assert!(is_applied && value(&home, "k") == "a");
+    let resolved = [first, second.unwrap()].map(|it| home.resolve_effect(it).wait().unwrap());
+    assert_eq!(resolved, [false, true]);
+}

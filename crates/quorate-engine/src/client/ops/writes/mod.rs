@@ -430,8 +430,13 @@ impl Writes {
     /// Sends a withheld write once all have consented, or begins again without those that have not. Returns whether
     /// it did either.
     fn takes_consent(&mut self, cx: &mut Context<impl Cipher>, host: &mut dyn Host) -> bool {
-        let call = &mut self.running.as_mut().expect("a call is running").call;
+        let Running { call, clearing, .. } =
+            &mut **self.running.as_mut().expect("a call is running");
         let Some(write) = call.withheld() else { return false };
+        assert!(
+            clearing.is_none(),
+            "a refusal would run the functions again while a write is in doubt"
+        );
         let (mut refused, mut is_awaited) = (Vec::new(), false);
         for &Entry { job, .. } in self.entries.merged().iter().filter(|it| it.must_consent()) {
             match cx.jobs.token(job).map_or(Poll::Ready(false), |it| host.consent(it, write)) {
@@ -601,9 +606,11 @@ impl Writes {
         replacement: &Replacement,
     ) {
         let running = self.running.as_mut().expect("a call has made an offer");
-        let needs_consent = self.entries.merged().iter().any(Entry::must_consent);
+        // A placeholder that shuts out an earlier write finds the entries as that has left them.
+        let has_effect = replacement.purpose == Purpose::Effect;
+        let needs_consent = has_effect && self.entries.merged().iter().any(Entry::must_consent);
         running.call.write(cx, (write, replacement), needs_consent);
-        if replacement.purpose == Purpose::Effect {
+        if has_effect {
             let effects =
                 self.entries.merged().iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
             effects.for_each(|entry| cx.jobs.set_may_apply(entry.job, true));
