@@ -34,3 +34,17 @@ Other writes share a ballot only with the columns that leave in the same poll. A
 
 Waves that overlap still run one after the other, over the whole cluster, and a closed loop fails calls once its callers over that rate pass the timeout.
 A turn can still lapse if one key of an attempt is preempted and takes a new ballot, or if a recall comes in the one turn of the loop between the last offer and the locks.
+
+**With slow rounds, ordered bulk `SET`s through two gateways still fail.** These are 8,192 callers for 6 s, on eight quiet cores with a round trip of 30 ms. They need 5,500 a second to stay within the timeout.
+
+| | `SET`s a second | Errors |
+|---|---|---|
+| Two gateways, three runs | 6,200 to 12,900 | 5,000 to 17,400 |
+| The same, if no member of over 32 keys [leaves for a rival](attempts-as-columns.md#members-that-meet-a-rival). That was not kept | 8,400 | 13,600 |
+| One gateway | 9,800 | 0 |
+| Two gateways, unordered | 44,300 | 0 |
+
+In the run that had counters, a quarter of the prepares were wasted, and one gateway ran no attempts after its fourth second. The other's rate then rose to 11,800. So the errors seem to come before both use one home.
+One late wave fails all the writes behind it, which are two thirds of the errors. Three crowded cores fail calls with no added delay, for lack of CPU.
+
+The next trial should send large waves of writes to one home from the first rival on, and keep them there.
