@@ -58,11 +58,13 @@ These are single runs of `bench/hour-away` with `AGED=0 COLD=0 RATE=15000 PROCES
 
 | Return | Store | 0.4.1: seconds, and a get's p99 before and during | Now |
 |---|---|---|---|
-| Empty, 800,000 keys | tmpfs | 10.4 s, 8 and 16 ms | **4.9 s,** 5.5 and 9.9 ms |
-| The same | A disk that others kept busy | 12.7 s, 16 and 24 ms | 11.2 s, 7 and 33 ms |
+| Empty, 800,000 keys | tmpfs | 10.4 s, 8 and 16 ms | 4.9 s, 5.5 and 9.9 ms |
+| Empty, 500,000 keys | tmpfs | 6.0 s, 11 and 12 ms | 4.1 s, 5.4 and 19 ms |
+| Empty, 800,000 keys | A disk that others kept busy | 12.7 s, 16 and 24 ms | 11.2 s, 7 and 33 ms |
 | With its disk, 600,000 keys | tmpfs | Not run | 8.7 and 13 s, 7 and 10 ms |
 
 On that disk the loop was idle half of the time. A voter was held back by [its rests](switching-under-load.md), which counted the wait after an ordinary wake-up as a shortage of cores. Aged records were not timed.
+So the rate is 1.1 to 2.1 times that of 0.4.1, and **twice the rate is not shown.** Nor is the p99, which more than doubled in two of the three rebuilds.
 
 ### What stands between this and the floor
 
@@ -100,4 +102,4 @@ It is 28% of an honest replica under `SET`s and 37% under payments, and was not 
 
 A commit hashed every write's key into a table, in case a later change of the same commit named it. Only states and erasures do, and under light payments 3 of 90 commits have any. The others now skip the table. It took 0.7% of a replica under `SET`s, and the gain was not measured.
 
-Counting showed no waste in the commits of light payments: of 93 a second, 4 had no vote. Of about 320 turns a second, 40 were for a timer alone and 45 for passes.
+Counting, in a build that its trace slowed by half, showed no waste in the commits of light payments: of 93 a second, 4 had no vote. Of about 320 turns a second, 40 were for a timer alone and 45 for passes.
