@@ -78,6 +78,10 @@ With 1 and the first of these, a frozen home's other callers had a p99 of 183 ms
 
 In a network namespace, the home of four gateways was cut off from the servers for 3.5 s. Before, each other gateway failed about 40 calls, four of them as unknown, and served almost nothing more. Now none failed, and the longest took 546 ms.
 
+## Crowds, afterwards
+
+Through two gateways, 16,000 transfers in flight got 103% of the rate of 512, and ten times the capacity 112%, with no unknown outcome (`bench/overload`). Through eight, 5,000 payers got 111% of the rate of 500, and 5,000 pushers **60%** (`bench/crowds`). No earlier build ran beside these.
+
 ## What stands between this and the floor
 
 - **A cold start.** When 16 gateways begin at the full rate, their first attempts contend until the roster has an entry, and 200 to 400 payments fail in the first seconds.
@@ -85,5 +89,6 @@ In a network namespace, the home of four gateways was cut off from the servers f
 - **A hot update's consent.** With 14,000 a second at one home, 90 to 104 ms of each write's 124 to 147 passed before its consent was complete. Each update has its own future, question and answer on the one thread that serves the links.
 - **Readers that lock.** An `MGET` of keys that keep changing takes their turns at the home for 240 to 330 ms, and 65 of them failed in the last run. That had 44,000 writes a second, of which none failed or took over 500 ms, but the third key's took up to 643.
 - **One merchant** gets 5,300 to 6,100 transfers a second from 1,024 callers on eight cores, through one, two or eight gateways, as it did before this work. One of four runs through one gateway failed 470 calls, which was not traced.
+- **Pushes are still transactions** at a home, and wait for seats there. That is the likely cause of their 60%.
 - **One thread runs all of a home's transactions,** at about 280 µs a payment. Helper clients could take them by their leaders, but would meet at the payers as two homes do.
 - **One queue for each key** was not built. The line, carrying, the combiner and the windows all remain.
