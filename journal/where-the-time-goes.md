@@ -84,3 +84,7 @@ The question is whether a hot key's update, now one plain write at its home, end
 
 A hot put now takes 1.4 to 2 times a cold one, where it took three. So the bottleneck moved to **payments that share a payer**. An attempt merges many payments, and all of them waited if one payer's key was in another home's attempt.
 That lengthens each attempt, which puts more payers in flight and makes the next meeting likelier. It runs away once a round takes about 40 ms.
+
+## After payments stopped waiting for each other: 24f12fbe
+
+The question is whether attempts that go on without a held payer, and one home for all transactions, carry the peak, also with a provider cut off.
