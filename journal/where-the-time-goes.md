@@ -87,4 +87,15 @@ That lengthens each attempt, which puts more payers in flight and makes the next
 
 ## After payments stopped waiting for each other: 24f12fbe
 
-The question is whether attempts that go on without a held payer, and one home for all transactions, carry the peak, also with a provider cut off.
+The question is whether attempts that go on without a held payer, and one home for all transactions, carry the peak, also with a provider cut off. The machines were new ones of the same kind. Each load now had 6 s of warm-up, the keys were written in ten turns, and the servers kept no slack in their logs.
+
+| Phase | It took | The limit | Servers' time | Gateway machines' time | Why the last were last |
+|---|---|---|---|---|---|
+| Write 20 million keys | 90/96/100 s | 5 s, or 18 s with the tunnels | 17, 31, 2, 15, 35 | 10, 16, 0, 10, 64 | A slower machine, which lost 33% |
+| A quarter of the peak | Get: p50 16 ms, p99 101. Put: 39, 170, and to hot keys 58, 191. Payment: 107, 381. No error. 26 cores | 2.5, 5 and 7.5 ms. 2.5 cores | 9, 29, 2, 17, 40 | 11, 29, 0, 17, 43 | A get's p99 was 64/144/198 ms. Not traced |
+| The peak's payments alone | 97, 272, and to hot merchants 107, 285. No error. 11 cores | 7.5 ms. 0.3 cores | 5, 13, 1, 11, 71 | 4, 9, 0, 7, 79 | All alike: 272/285/287 ms. One client thread ran for 68% of the time |
+| The peak, twice over | Get: p50 34/97/2,277 and 25/71/72 ms. 0.9% and 0.4% of the calls were never sent. **11% and 0.04% of the payments failed,** with a median of 285 and 225 ms. 40 cores | 2.5 and 7.5 ms. 9.9 cores | 11, 29, 2, 18, 39 | 19, 37, 0, 16, 28 | More work: the last was a home, whose four cores were 11% idle |
+| 40% of the peak for 65 s, with a provider cut off for 20 | No get or put failed, and their p99s were 259 and 442 ms. **11% of the payments failed** | | 9, 27, 2, 14, 47 | 13, 30, 0, 13, 44 | A fault: errors began with the cut, and were worst for 15 s after the return. Most were refused for overload. Not traced further |
+| Twice the peak | 425,000 calls and 2,240 payments a second were served | | 13, 30, 3, 13, 40 | 25, 49, 0, 7, 19 | The gateway machines' cores |
+
+The payments alone now pass, at two thirds of the cores. The bottleneck moved to the machine of their one home. **The cut got worse:** 7c3905dd failed 118 payments in it, on faster machines.
