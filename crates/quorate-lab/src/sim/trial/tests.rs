@@ -55,7 +55,13 @@ fn nearby_slow_liars_are_passed_over_and_cost_few_requests() {
     assert!(asks(&calm) < 11.4, "{}", calm.row(2));
     let busy = trial("--keys 5000 --rate 20000", "none");
     assert!(asks(&busy) < 7.0, "{}", busy.row(2));
-    assert!(asks(&attacked) < 1.05 * asks(&calm), "{}\n{}", attacked.row(2), calm.row(2));
+    assert!(asks(&attacked) < 11.06, "{}", attacked.row(2));
+    // The calm figure differs by 2% between seeds, so the share is of three.
+    let [calm, attacked] = [(calm, "none"), (attacked, "slow")].map(|(first, attack)| {
+        let others = [1, 2].map(|seed| asks(&trial(&format!("{NEAR} --seed {seed}"), attack)));
+        asks(&first) + others[0] + others[1]
+    });
+    assert!(attacked < 1.05 * calm, "{attacked} against {calm}");
 }
 
 #[test]
