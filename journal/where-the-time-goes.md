@@ -62,7 +62,7 @@ The question was whether pacing, gathered commits and the homes' shares, which w
 | Twice the peak | Now | 434,000 calls and 1,730 payments a second were served | | 12, 32, 2, 8, 44 | 26, 47, 0, 5, 21 | The mean client thread ran or waited for a core 86% of the time |
 | 40% of the peak for 65 s, with a provider cut off for 20 | Now | Get: 14, 103. Payment: 98, 590. 588 calls and 118 payments failed | | 9, 29, 2, 10, 48 | 13, 28, 0, 7, 51 | A fault: most errors came about 6 s after the cut. That is when a silent connection is given up, but it was not traced |
 
-### What stands in the way
+### What stood in the way
 
 - **Hot keys at their homes.** Uniform calls and payments each pass alone, and only their skewed mix fails. A hot put takes about 100 ms even at a quarter of the peak, where another takes 34, and 257 ms at the peak. Six gateways were homes, and no client thread ran for over 64% of the time, so the homes now mostly wait. That calls for a change in how they coordinate, and not for cheaper code.
 - **Fixed costs still.** The peak takes 3.7 times the limit's cores, and a quarter of it 10 times. The replicas need 13 cores for the quarter and 16 for the whole. Signed batches at the peak now hold 30 writes.
@@ -99,3 +99,21 @@ The question is whether attempts that go on without a held payer, and one home f
 | Twice the peak | 425,000 calls and 2,240 payments a second were served | | 13, 30, 3, 13, 40 | 25, 49, 0, 7, 19 | The gateway machines' cores |
 
 The payments alone now pass, at two thirds of the cores. The bottleneck moved to the machine of their one home. **The cut got worse:** 7c3905dd failed 118 payments in it, on faster machines.
+
+## With followers kept at their home: 4400d14c
+
+The question is whether that, and the fixes of admission after a stall, carry the peak and the cut. The machines were new ones again, 3 ms apart, and the method was the last one's.
+
+| Phase | It took | The limit | Servers' time | Gateway machines' time | Why the last were last |
+|---|---|---|---|---|---|
+| Write 20 million keys | 47/65/73 s | 5 s, or 18 s with the tunnels | 17, 33, 2, 8, 40 | 9, 16, 0, 14, 61 | Slower machines, which lost 48% and 52% |
+| A quarter of the peak | Get: p50 15 ms, p99 138. Put: 35, 156, and to hot keys 47, 140. Payment: 184, 688. No error. 26 cores | 3.5, 7 and 10.5 ms. 2.5 cores | 9, 29, 2, 16, 42 | 11, 27, 0, 15, 45 | A get's p99 was 54/164/381 ms. Payments were slower than at the peak on every machine, perhaps because their home was a slow one. That was not traced |
+| The peak, twice over | Get: p50 19/181/215 and 25/65/150 ms, p99 72/1,016/2,212 and 111/319/1,155. Payment: p50 125 and 176, p99 311 and 485. **No payment failed, and no call that was sent.** 503 and 256 calls of 3.6 million were never sent. 38 cores | 3.5 and 10.5 ms. 9.9 cores | 10, 30, 2, 13, 42 | 18, 37, 0, 12, 33 | Slower machines: the last two lost 35 to 44%, and one of them had nearly all the unsent calls |
+| 40% of the peak for 65 s, with a provider cut off for 20 | Get: 18, 557. Payment: 143, 991. 25 calls and 251 payments failed | | 8, 27, 2, 13, 49 | 12, 25, 0, 18, 43 | A fault: every failed payment came in the 6 s around the provider's return. Not traced |
+
+### What stands in the way
+
+- **Sending.** It takes two to three times as long as computing, on servers and gateways alike, and the tunnels are over half of it. A real network would not charge that, so these latencies overstate a real deployment's.
+- **Fixed costs.** The peak takes 3.8 times the limit's cores, and a quarter of it 10 times. A client thread runs for 36% of the time at a quarter of the peak, and 40% at all of it, since it serves forty sockets either way.
+- **Slow machines set the tail.** A gateway whose host takes 40% has no quorum to hide behind. And all transactions now share one home, so that machine's speed is every payment's.
+- **A provider's return** still fails payments.
