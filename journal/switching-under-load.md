@@ -58,6 +58,7 @@ On four crowded cores, `bench/gateway-change` failed no call, where it had faile
 - **A split makes a member's acceptors anew,** so even keys that stay have their ballots refused once, and lose their recent headers.
 - **An update that lost just before its key moved** can still end as unknown. Close following narrows that to some tens of ms, but the cure is to ask the old owners for headers, which was not built.
 - **A copy takes all live writes by listing and lookup,** at about 80 µs each, since a newcomer drops the receipts of batches that it lacks until its listing ends.
+- **No test shows that a merge waits only once** for a member that has just fallen silent (`Pass::awaits_old_group`). It needs two lookups in a row, and six schedules with one unfinished put took as long without the rule.
 
 ## A provider that is cut off in silence
 

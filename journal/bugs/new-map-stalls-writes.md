@@ -8,4 +8,4 @@
 
 **The fix.** For a second after a new map, that turn lapses after 10 ms. A lapse keeps the promise, so a write that is still being checked is accepted unless a higher prepare has come meanwhile.
 
-**Test.** `just_after_a_new_map_a_writer_hardly_waits_for_its_own_turn`.
+**Tests.** `just_after_a_new_map_a_writer_hardly_waits_for_its_own_turn`, and on a whole replica `a_member_lets_a_writer_pass_its_own_turn_only_just_after_a_new_map`.

@@ -9,4 +9,5 @@ The old members also listed the slots that they had given away from each other, 
 
 **The fix.** All sets of one process share an issuer, since their cursors are places in one feed. Each numbers its receipts from a base of its own. A voter lists nothing of a group that has switched. The keys were then out of service for 145 ms.
 
-**Tests.** `a_newcomer_lists_only_what_is_new_after_a_switch_has_split_the_old_groups_slots` and `members_do_not_list_for_each_other_the_keys_that_they_have_given_away`.
+**Tests.** `a_newcomer_lists_only_what_is_new_after_a_switch_has_split_the_old_groups_slots` and `members_do_not_list_for_each_other_the_keys_that_they_have_given_away`. The second passed without the fix once voters put off their listings after a switch, so it now runs ten seconds longer.
+`a_newcomer_hears_of_a_write_whose_receipt_it_missed_just_before_a_split` covers the bases. With none, an empty replay stands for the listing, and the newcomer never hears of that write.

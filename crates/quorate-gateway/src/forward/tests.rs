@@ -1,6 +1,10 @@
-//! An origin whose agent is scripted, in a cluster whose servers never answer.
+//! An origin whose agent is scripted, in a cluster whose servers never answer unless a test needs them to.
 
+#[path = "../../../quorate-client/tests/support/cluster.rs"]
+#[allow(dead_code, reason = "the library's tests use the rest")]
+mod cluster;
 mod errands;
+mod late_origins;
 mod releases;
 
 use std::sync::Arc;
@@ -8,6 +12,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use prometheus_client::registry::Registry;
+use quorate_client::Options;
 use quorate_client::keys::Role;
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::wire::write_frame;
@@ -16,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
+use self::cluster::TestCluster;
 use super::pipe::Pipe;
 use super::{Ending, Homes, Lease, Origin, PROTOCOL, Request, Response, Settings};
 use crate::action::Value;
@@ -56,18 +62,28 @@ fn gateway(role: Role) -> (Arc<Homes>, impl Sized) {
 
 fn gateway_of(role: Role, groups: u8) -> (Arc<Homes>, impl Sized) {
     let (clients, silent) = of_silent_groups(role, 1, groups);
-    let (homes, renewals) = gateway_with(clients);
+    let (homes, renewals) = gateway_with(clients, PATIENCE);
     (homes, (renewals, silent))
 }
 
-fn gateway_with(clients: Clients) -> (Arc<Homes>, watch::Sender<Arc<Clients>>) {
+/// A writer's gateway, whose servers answer. Only its links and checks go by `timeout`.
+fn served_gateway(timeout: Duration) -> (Arc<Homes>, impl Sized) {
+    let cluster = TestCluster::start(1);
+    let access = cluster.owner.issue(Role::Writer, None);
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let clients = Clients::open(&cluster.map, &access, &options, 1).unwrap();
+    let (homes, renewals) = gateway_with(clients, timeout);
+    (homes, (renewals, cluster))
+}
+
+fn gateway_with(clients: Clients, timeout: Duration) -> (Arc<Homes>, watch::Sender<Arc<Clients>>) {
     let access = clients.access.clone();
     let (renewals, clients) = watch::channel(Arc::new(clients));
 
     let lease = Lease::default();
     // It is dated ahead, so that it lasts however busy the machine is.
     lease.renew(&access, Some(Instant::now() + PATIENCE));
-    let settings = Settings { clients, lease, timeout: PATIENCE, nonce: 0 };
+    let settings = Settings { clients, lease, timeout, nonce: 0 };
     (Homes::new(settings, &mut Registry::default()), renewals)
 }
 

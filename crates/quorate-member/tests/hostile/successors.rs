@@ -8,14 +8,15 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::pass;
-use quorate_protocol::map::{Epoch, MapBody, Phase, SignedMap, SlotSet};
+use quorate_protocol::map::{Epoch, Map, MapBody, Phase, SignedMap, SlotSet};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Cursor, Reply, Request};
 
 use crate::gains::{beside_another, install};
-use crate::group::{Group, OPERATOR, key};
+use crate::group::{Group, OPERATOR, id, key};
 use crate::passes::{page, put, request, write};
 use crate::wired::Wired;
+use crate::writes::{ballot, is_promise, prepare};
 
 /// Member 3 sends this to member 0.
 fn pass_on(group: &mut Group, request: Request) {
@@ -98,11 +99,11 @@ fn a_member_with_no_leftovers_answers_an_heir_during_a_change() {
     }
 }
 
-/// A group with eight keys, whose map is about to give their slot to another. Returns the map of that switch.
-fn before_a_split() -> (Group, MapBody) {
+/// A group with so many keys, whose map is about to give their slot to another. Returns the map of that switch.
+fn before_a_split(keys: usize) -> (Group, MapBody) {
     let mut group = beside_another(Default::default());
     let writer = group.writer(1);
-    for (member, key) in (0..4).flat_map(|member| (0..8).map(move |key| (member, key))) {
+    for (member, key) in (0..4).flat_map(|member| (0..keys).map(move |key| (member, key))) {
         assert!(write(&mut group, &writer, member, put(key, 1)));
     }
     let (previous, mut next) = (group.map.layout.clone(), group.map.layout.clone());
@@ -116,38 +117,80 @@ fn before_a_split() -> (Group, MapBody) {
 }
 
 /// The first page of a newcomer's listing of member 0.
-fn list_as_newcomer(group: &mut Group, from: Option<Cursor>) -> pass::Page {
+fn list_as_newcomer(group: &mut Group, from: Option<Cursor>, receipts: Option<u64>) -> pass::Page {
     let caller = group.call(0, key(4).public(), None);
     group.send(caller, request(pass::Request::Open(SlotSet::from_fn(|slot| slot == 0))));
     let namespace = group.writer(1).key_of(0).namespace;
-    let list = vec![pass::Wanted { namespace, least: Ballot::ZERO, from, receipts: None }];
+    let list = vec![pass::Wanted { namespace, least: Ballot::ZERO, from, receipts }];
     group.send(caller, request(pass::Request::Pull { again: Vec::new(), list, entries: 100 }));
     group.run(10 * MILLISECOND);
     page(&mut group.answers(caller).pop().unwrap()).unwrap().clone()
 }
 
+fn tops(page: &pass::Page) -> usize {
+    page.entries.iter().map(|it| it.tops.len()).sum()
+}
+
 /// Nobody serves the keys meanwhile, so that listing must not grow with the store.
 #[test]
 fn a_newcomer_lists_only_what_is_new_after_a_switch_has_split_the_old_groups_slots() {
-    let (mut group, switching) = before_a_split();
-    let tops = |page: &pass::Page| page.entries.iter().map(|it| it.tops.len()).sum::<usize>();
-    let copy = list_as_newcomer(&mut group, None);
+    let (mut group, switching) = before_a_split(8);
+    let copy = list_as_newcomer(&mut group, None, None);
     assert_eq!(tops(&copy), 8);
     let writer = group.writer(1);
     assert!(write(&mut group, &writer, 0, put(8, 1)));
     install(&mut group, switching);
-    let rest = list_as_newcomer(&mut group, copy.cursor);
+    let rest = list_as_newcomer(&mut group, copy.cursor, None);
     assert_eq!((tops(&rest), rest.ends_listing), (1, true));
+}
+
+/// The sets share their cursors. If they shared numbers too, a replay of the new set's receipts would stand for the
+/// listing, and the newcomer would never hear of the write. After the reboot, both sets' series are at their starts.
+#[test]
+fn a_newcomer_hears_of_a_write_whose_receipt_it_missed_just_before_a_split() {
+    let (mut group, switching) = before_a_split(1);
+    group.reboot(0);
+    group.run(SECOND);
+    let (cursor, number) = list_as_newcomer(&mut group, None, None).receipted.unwrap();
+    let (writer, item) = (group.writer(1), put(1, group.now));
+    assert!(write(&mut group, &writer, 0, item));
+    let replay = list_as_newcomer(&mut group, Some(cursor), Some(number));
+    assert_eq!((replay.is_replay, replay.receipts.len(), tops(&replay)), (true, 1, 0));
+    install(&mut group, switching);
+    let rest = list_as_newcomer(&mut group, Some(cursor), Some(number));
+    assert_eq!((rest.is_replay, tops(&rest), rest.ends_listing), (false, 1, true));
 }
 
 #[test]
 fn members_do_not_list_for_each_other_the_keys_that_they_have_given_away() {
-    let (mut group, switching) = before_a_split();
+    let (mut group, switching) = before_a_split(8);
     group.set_script(|_, _, reply| {
         assert!(page(reply).is_none_or(|it| it.entries.is_empty()));
         MILLISECOND
     });
     install(&mut group, switching);
+    // They put off all whole listings for the first seconds.
+    group.run(10 * SECOND);
+}
+
+#[test]
+fn a_member_lets_a_writer_pass_its_own_turn_only_just_after_a_new_map() {
+    for (age, waits) in [(100 * MILLISECOND, false), (2 * SECOND, true)] {
+        let mut group = Group::new();
+        let (writer, operator) = (group.writer(1), group.call(0, key(OPERATOR).public(), None));
+        assert!(write(&mut group, &writer, 0, put(0, 1)));
+        group.map = Map::sign(group.map.draft_next(), &key(OPERATOR)).unwrap();
+        group.send(operator, Request::Map(group.map.signed().clone()));
+        group.run(age);
+        let caller = writer.call(&mut group, 0);
+        // The lapse of a turn has its waiters ask again.
+        let is_promised = [5, 6, 6].map(|counter| {
+            group.send(caller, prepare(id(1), ballot(counter), 5 * SECOND));
+            group.run(50 * MILLISECOND);
+            group.replies(caller).iter().any(is_promise)
+        });
+        assert_eq!(is_promised, [true, false, !waits]);
+    }
 }
 
 /// The members only say that they are still merging, so the calls that go ahead succeed.

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_client::keys::Role;
@@ -18,7 +19,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::{PATIENCE, gateway, gateway_of, gateway_with};
+use super::{PATIENCE, gateway, gateway_of, gateway_with, served_gateway};
 use crate::budget::{Account, Budget};
 use crate::call::Call;
 use crate::clients::tests::of_silent_groups;
@@ -60,10 +61,13 @@ impl Scene {
         self.homes.with_hot(|hot| hot.mark(key, Instant::now() + PATIENCE));
     }
 
-    /// The roster lists two other gateways.
     async fn cold() -> (Self, impl Sized) {
-        let ((homes, cluster), (sender, dialled)) =
-            (gateway(Role::Writer), mpsc::unbounded_channel());
+        Self::of(gateway(Role::Writer)).await
+    }
+
+    /// The roster lists two other gateways.
+    async fn of((homes, cluster): (Arc<Homes>, impl Sized)) -> (Self, impl Sized) {
+        let (sender, dialled) = mpsc::unbounded_channel();
         let key = homes.settings.clients.borrow().access.key.clone();
         let tls = TlsAcceptor::from(quorate_net::twin_tls(&key, PROTOCOL).unwrap().1);
         let (mut roster, mut links) = (Vec::new(), Links::new());
@@ -118,9 +122,12 @@ impl Scene {
 impl Home {
     async fn request(&mut self) -> Request {
         let next = poll_fn(|cx| {
-            self.0.send(cx).unwrap();
             self.0.receive(cx, |request| self.1.push_back(request)).unwrap();
-            self.1.retain(|request| !matches!(request, Request::Ping));
+            if self.1.iter().any(|request| matches!(request, Request::Ping)) {
+                self.1.retain(|request| !matches!(request, Request::Ping));
+                write_frame(&mut self.0.output, &Response::Pong);
+            }
+            self.0.send(cx).unwrap();
             self.1.pop_front().map_or(Poll::Pending, Poll::Ready)
         });
         timeout(PATIENCE, next).await.unwrap()
@@ -186,6 +193,45 @@ async fn a_write_whose_home_dies_before_consent_goes_to_the_next() {
     assert!(matches!(job, Job::Write { .. }));
     second.finish(number, Finish::Declined).await;
     assert_eq!(reply.await.unwrap(), Reply::text("it runs at its origin"));
+}
+
+#[tokio::test]
+async fn a_write_that_its_home_has_dismissed_is_sent_again_with_nothing_to_resolve() {
+    let (mut scene, _kept) = Scene::new().await;
+    let ((received, reply), mut home) = (scene.write(), scene.home().await);
+    for (id, finish) in [(1, Finish::Dismissed), (2, Finish::Committed)] {
+        let (number, job) = home.job().await;
+        assert!(matches!(job, Job::Write { .. }));
+        assert!(home.ask(number, id, (received, Vec::new()), Reply::Integer(id.into())).await);
+        home.finish(number, finish).await;
+    }
+    assert_eq!(reply.await.unwrap(), Reply::Integer(2));
+}
+
+/// It answers every ping, and neither ends nor fails the write.
+#[tokio::test]
+async fn a_home_that_gets_nothing_done_is_checked_and_loses_its_writes_only_if_it_fails_that() {
+    let (mut scene, _kept) = Scene::of(served_gateway(Duration::from_secs(16))).await;
+    scene.heat();
+    let ((received, reply), mut first) = (scene.write(), scene.home().await);
+    let ((write, _), plain) = (first.job().await, || (received, Vec::new()));
+    for (id, verdict) in
+        [(1, Finish::Read(Vec::new())), (2, Finish::Failed(Failure::not_applied("cut off")))]
+    {
+        let (check, job) = first.job().await;
+        assert!(matches!(job, Job::Check(_)));
+        assert!(first.ask(write, id, plain(), Reply::OK).await, "it still has the write");
+        first.finish(check, verdict).await;
+    }
+
+    let mut second = scene.home().await;
+    let (number, job) = second.job().await;
+    assert!(matches!(job, Job::Resolve(id) if id == attempt(2)));
+    second.finish(number, Finish::Committed).await;
+    assert_eq!(reply.await.unwrap(), Reply::OK);
+    // The first link has stayed up, so it was the check that moved the write.
+    assert!(matches!(first.job().await.1, Job::Check(_)));
+    assert!(!first.ask(write, 3, plain(), Reply::OK).await);
 }
 
 #[tokio::test]
@@ -341,7 +387,7 @@ async fn transactions_share_one_home_and_take_the_updates_of_their_keys_along() 
 async fn hot_keys_follow_a_new_map_to_their_new_home() {
     let [(one_group, _first), (two_groups, _second)] =
         [1, 2].map(|groups| of_silent_groups(Role::Writer, 1, groups));
-    let ((homes, renewals), mut links) = (gateway_with(one_group), Links::new());
+    let ((homes, renewals), mut links) = (gateway_with(one_group, PATIENCE), Links::new());
     let other = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = other.local_addr().unwrap();
     homes.draw_routes(&[1, 2, 3, 0].map(|nonce| (nonce, address)), &mut links);

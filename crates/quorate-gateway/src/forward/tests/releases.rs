@@ -22,7 +22,7 @@ use crate::batch::Item;
 use crate::budget::Budget;
 use crate::forward::pipe::Pipe;
 use crate::forward::share::Share;
-use crate::forward::{Agent, Ending, Finish, Job, PROTOCOL, Request, Response, Work};
+use crate::forward::{Agent, Ending, Finish, Homes, Job, PROTOCOL, Request, Response, Work};
 use crate::guest::{Guest, Proposal, Question};
 use crate::judge::Judge;
 use crate::order::{Reach, Received, Write};
@@ -38,7 +38,7 @@ const COMMANDS: &str = "get k,mget k j,exists k j,strlen k,type k,pttl k,set k v
     set k v xx get pxat 3,set k v ifeq w keepttl,del k j,incrby k 4,append k v,expire k 5 nx,\
     expire k 5 xx gt,expire k 5 lt,persist k,hset k f v,rename k j";
 
-fn parse(command: &str) -> (Vec<Bytes>, Effect) {
+pub(super) fn parse(command: &str) -> (Vec<Bytes>, Effect) {
     let words = Vec::from_iter(command.split(' ').map(|it| Bytes::from(it.to_owned())));
     let command = quorate_commands::parse(&words, 6).unwrap();
     (command.keys.to_vec(), command.effect)
@@ -53,7 +53,7 @@ fn write(number: u64, work: Work) -> Request {
     Request::Run(number, 2, Job::Write { hot: Some(Id([3; 16])), caller: Write::SAMPLE, work })
 }
 
-fn update(action: Action, reach: Option<Reach>) -> Work {
+pub(super) fn update(action: Action, reach: Option<Reach>) -> Work {
     let items = vec![Item { action, is_oldest: true, received: RECEIVED, reach }];
     Work::Update { key: "k".into(), items, must_write: false, reading: None }
 }
@@ -128,6 +128,7 @@ fn samples() -> String {
         ("declined", Response::Finished(1, Finish::Declined)),
         ("unknown", Response::Finished(1, Finish::Unknown)),
         ("unsupported", Response::Finished(1, Finish::Unsupported)),
+        ("dismissed", Response::Finished(1, Finish::Dismissed)),
         ("hot", Response::Hot(vec![Id([1; 16])])),
         ("pong", Response::Pong),
         ("share", Response::Share(Share { part: 1, kept: Some(Id([2; 16])) })),
@@ -153,9 +154,8 @@ fn the_link_is_pinned() {
 }
 
 /// A link to a real agent.
-async fn link() -> (Pipe, impl Sized) {
-    let ((homes, cluster), listener) =
-        (gateway(Role::Writer), TcpListener::bind("127.0.0.1:0").await.unwrap());
+pub(super) async fn link(homes: Arc<Homes>) -> Pipe {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (settings, address) = (homes.settings.clone(), listener.local_addr().unwrap());
     let key = settings.clients.borrow().access.key.clone();
     let (client, server) = quorate_net::twin_tls(&key, PROTOCOL).unwrap();
@@ -168,7 +168,7 @@ async fn link() -> (Pipe, impl Sized) {
     });
     let socket = TcpStream::connect(address).await.unwrap();
     let socket = TlsConnector::from(client).connect(address.ip().into(), socket).await.unwrap();
-    (Pipe::new(socket), cluster)
+    Pipe::new(socket)
 }
 
 #[tokio::test]
@@ -181,7 +181,8 @@ async fn an_agent_refuses_what_a_later_release_has_added_and_keeps_the_link() {
     let later_request = encode(&(next_kind, 1u64, "more fields"));
     let later_job = encode(&(1u8, 2u64, 1_000_000u64, u8::MAX));
 
-    let ((mut pipe, _cluster), mut responses) = (link().await, Vec::new());
+    let (homes, _cluster) = gateway(Role::Writer);
+    let (mut pipe, mut responses) = (link(homes).await, Vec::new());
     // A list of bytes is encoded as a frame is.
     pipe.output = [later_request, later_job, later_command].iter().flat_map(encode).collect();
     let mut exchange = async |pipe: &mut Pipe, total| {
