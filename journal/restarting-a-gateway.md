@@ -36,3 +36,8 @@ Closing behind a reply was meant for every library. But ioredis sends its next c
 | A second process on the same port | Connections that wait in the first one's queue are reset |
 | systemd's socket activation | It needs systemd, and can't tell how long a connection has waited |
 | Handing over the open connections too | Not built. It alone would spare ioredis without retries, and Jedis. But logins, names and scripts would need a format that outlasts releases, and a TLS session can't be handed over |
+
+## A pool that looks can still cross the close
+
+On a busy machine that test failed 8 of 20 runs, always under redis-py, with a broken pipe, a reset or a close. The reply and the close are two system calls. If the gateway loses its core between them, the pool can look before the close and send after it. That cause is read from the code, and was not traced.
+In 40 more runs whose callers went on after such an error, six calls crossed, and every count was exact. So none of them had run, and the close behind a reply makes such a failure rare but does not rule it out.
