@@ -35,7 +35,9 @@ Other writes share a ballot only with the columns that leave in the same poll. A
 Waves that overlap still run one after the other, over the whole cluster, and a closed loop fails calls once its callers over that rate pass the timeout.
 A turn can still lapse if one key of an attempt is preempted and takes a new ballot, or if a recall comes in the one turn of the loop between the last offer and the locks.
 
-**With slow rounds, ordered bulk `SET`s through two gateways still fail.** These are 8,192 callers for 6 s, on eight quiet cores with a round trip of 30 ms. They need 5,500 a second to stay within the timeout.
+## Slow rounds
+
+**With slow rounds, ordered bulk `SET`s through two gateways can still fail in their first two seconds.** These runs came before the change below. They are 8,192 callers for 6 s, on eight quiet cores with a round trip of 30 ms. They need 5,500 a second to stay within the timeout.
 
 | | `SET`s a second | Errors |
 |---|---|---|
@@ -44,7 +46,39 @@ A turn can still lapse if one key of an attempt is preempted and takes a new bal
 | One gateway | 9,800 | 0 |
 | Two gateways, unordered | 44,300 | 0 |
 
-In the run that had counters, a quarter of the prepares were wasted, and one gateway ran no attempts after its fourth second. The other's rate then rose to 11,800. So the errors seem to come before both use one home.
 One late wave fails all the writes behind it, which are two thirds of the errors. Three crowded cores fail calls with no added delay, for lack of CPU.
 
-The next trial should send large waves of writes to one home from the first rival on, and keep them there.
+### The trace
+
+Each gateway logged every wave's size, duration and route. Each had four connections of 1,024 callers, and a wave holds at most 661 of these `SET`s. So a command waits for up to two waves, and runs in a third.
+At one home, waves take about 300 ms and leave 500 ms or more to spare. Three things used that up.
+
+| Cause | What the trace showed | State |
+|---|---|---|
+| Waves did not go home | The roster was complete after 350 ms. But large waves meet at other keys each time, so few had a key that was known to be hot. For 3 s they ran at their origin, and many were recalled after an eighth of the timeout. Those took 430 to 1,500 ms | Fixed. Once a gateway knows of others, a transaction of over 64 keys counts as having a hot one |
+| The window starts small, and unevenly | One connection takes 381 of the first 512 commands. Two others run waves of 8, 8, 24 and 56 for half a second | Open |
+| The move to one home is slow | The waves that began before the roster was read still contend with the home's, and both take 600 to 900 ms. The window takes that for overload and narrows, just when the commands that waited need large waves | Open |
+
+### What each change gave
+
+These are `ORDERED=1 LOADS=set KEYS=200000 SETTLE=3 DURATION=4 bench/main-job`, with `--rtt 30` added to its cluster, on eight cores of a busy machine. The builds had no LTO. The rows marked * had a log of their waves, and a limit of 32 keys.
+
+| | Runs | `SET`s a second | Errors in each |
+|---|---|---|---|
+| Before, with the log | 3 | 6,300 to 9,700 | 7,967, 13,064, 7,769 |
+| Large transactions go home. This was kept | 3 | 8,500 to 12,600 | 0, 1,024, 3,072 |
+| The same* | 1 | 10,400 | 1,522 |
+| That, and a quick wave [widens the window by its share](../experiments/window-shortfall.patch) | 10 | 7,700 to 13,600 | 0 in six; 1,024, 2,547, 3,072, 9,216 |
+| Home, and the window never holds a wave below 661 commands* | 1 | 11,000 | 0 |
+| Home, no window, waves of 512 KiB and a longer lull* | 1 | 8,100 | 5,251 |
+
+In the two failing runs that were traced with the first change and a window, the first error came 1.7 s after the start. The window's patch has too few runs to show a gain, and was not tried under overload.
+A floor under the waves also had no error in two runs on an empty store. But it would switch off the control of overload, so it was not kept.
+
+With no added delay, two runs with the first change and the patch served 19,800 and 22,600 `SET`s a second, against 19,800 twice. The wallet's mix served 39,700 and 45,900, against 39,400 and 44,800. None had an error.
+
+Each large transaction makes its leader hot. So a gateway that has met a rival uses the home for as long as it keeps sending large ones, even if the rival has gone.
+
+`large_transactions_go_home_at_once_although_none_of_their_keys_is_hot` failed before the change. What is left depends on real timing, and has no test.
+
+The next trial should keep the window from narrowing for a wave that waited for keys, and let an ordered connection's first waves take all that waits.

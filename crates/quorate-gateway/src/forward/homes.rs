@@ -43,6 +43,9 @@ const FOLLOWED: u32 = 8;
 const BATCH: usize = 256;
 /// All gateways together send a home no more followers than this at a time.
 const FOLLOWERS: usize = 2048;
+/// A transaction of more keys than this counts as having a hot one. Large ones meet each other at other keys each
+/// time, so the keys that are known to be hot don't foretell it.
+const LARGE: usize = 64;
 
 /// While so many of a gateway's last 64 transactions crossed, a busy home keeps its keys. Two homes would only take
 /// turns at them.
@@ -158,7 +161,7 @@ impl State {
         key.leader.map(|id| Leader { id, is_transacted: true }).or(own)
     }
 
-    /// Also gives whether any of the keys is hot. It is `None` if the transaction should run here.
+    /// Also gives whether it counts as having a hot key. It is `None` if the transaction should run here.
     fn lead_transaction(&mut self, ids: &[Id], now: Instant) -> Option<(Leader, bool)> {
         let uses = self.uses.count(ids);
         let (leader, mut is_hot, mut crosses) = (uses::leader(ids, &uses)?, false, false);
@@ -172,6 +175,7 @@ impl State {
         if self.crossed.count_ones() >= CROSSED {
             self.crossed_until = Some(now + TIED_FOR);
         }
+        is_hot |= ids.len() > LARGE;
         let goes = is_hot || self.recent.count_ones() >= FOLLOWED;
         goes.then_some((Leader { id: leader, is_transacted: true }, is_hot))
     }

@@ -359,6 +359,19 @@ async fn cold_transactions_follow_only_while_many_are_hot() {
     assert!(!(0..64).all(|_| goes("cold", true)));
 }
 
+/// One that set out only when it had waited at its origin would have held up the home's, and lost that time.
+#[tokio::test]
+async fn large_transactions_go_home_at_once_although_none_of_their_keys_is_hot() {
+    let (scene, _kept) = Scene::new().await;
+    let route = |first: usize, count: usize| {
+        let keys = Vec::from_iter((first..first + count).map(|key| Bytes::from(key.to_string())));
+        scene.homes.route(keys.iter(), Kind::Transaction)
+    };
+    assert!(route(0, 8).is_none());
+    let routes = [1000, 2000, 3000].map(|first| route(first, 200).expect("it has a home"));
+    assert!(routes.iter().all(|it| it.hot.is_some() && Arc::ptr_eq(&it.link, &routes[0].link)));
+}
+
 #[tokio::test]
 async fn transactions_share_one_home_and_take_the_updates_of_their_keys_along() {
     let ((homes, _kept), mut links) = (gateway_of(Role::Writer, 2), Links::new());
