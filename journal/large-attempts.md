@@ -75,7 +75,7 @@ These are `ORDERED=1 LOADS=set KEYS=200000 SETTLE=3 DURATION=4 bench/main-job`, 
 In the two failing runs that were traced with the first change and a window, the first error came 1.7 s after the start. The window's patch has too few runs to show a gain, and was not tried under overload.
 A floor under the waves also had no error in two runs on an empty store. But it would switch off the control of overload, so it was not kept.
 
-With no added delay, two runs with the first change and the patch served 19,800 and 22,600 `SET`s a second, against 19,800 twice. The wallet's mix served 39,700 and 45,900, against 39,400 and 44,800. None had an error.
+With no added delay, the kept change served 27,900 and 21,100 `SET`s a second, against 27,000 and 20,000 in the runs that alternated with those. An earlier run gave 18,800, and 51,400 of the wallet's mix, where two without it gave 39,400 and 44,800. None had an error.
 
 Each large transaction makes its leader hot. So a gateway that has met a rival uses the home for as long as it keeps sending large ones, even if the rival has gone.
 
