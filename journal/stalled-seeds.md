@@ -224,3 +224,8 @@ No run was unsafe. Ten of 37,000 new seeds stalled, which is about the rate of b
 Five more bytes in a waiting replica's status gave it another history, in which it used up its steps. Nothing stalled. It has f = 3, twenty servers and a liar that keeps taking incarnations, and its users were idle for 8 s of the calm.
 Much of the traffic was the simulator's own. Its operator answered the liar's endless wait by declaring the liars and ending that ten times a second, and every pair of members passed each of those facts on. Members also redialled a liar that denied them within a millisecond, where the real network backs off to half a second.
 So it is one more of [the runs that run out of steps](#what-stayed), and neither the limit nor those actors were changed. The status now has one enum in place of the draft's three fields, and so its old length. That hides this history again, and mends nothing.
+
+## The sweep from seed 80000000
+
+On 4400d14c no run was unsafe. Of 30,000 seeds four stalled, and none of 8,000 with `--eras` from 81000000. In 80002786 and 80028675 a reader needed a writer, in 80012508 an audit ran out of time, and in 80014059 a merge did not end. None was traced.
+The simulator has no gateways, so no sweep covers [a hot key's plain write with consent](hot-writes.md).

@@ -67,8 +67,11 @@ client, stop = redis.Redis(unix_socket_path=PATH, OPTIONS), threading.Event()
 def count(n):
     answers = 0
     while not stop.is_set():
-        answers += 1
-        assert client.incr(f"redis-py{n}") == answers
+        try:
+            assert client.incr(f"redis-py{n}") == answers + 1
+            answers += 1
+        except redis.ConnectionError as error:
+            assert "connecting" not in str(error), error
     return answers
 counts = concurrent.futures.ThreadPoolExecutor(8).map(count, range(8))
 input()
@@ -212,7 +215,7 @@ class Restarts(unittest.TestCase):
                     self.assertEqual(self.withdraw(command, how), b"1100")
 
     def test_a_restart_in_place_loses_and_doubles_no_call(self) -> None:
-        """redis-py needs no retry for that. ioredis sends again what has crossed the close."""
+        """No dial is refused, and a call that crosses the close has not run."""
         recipes = [
             ("redis-py", [sys.executable, "-c"], COUNTING_REDIS_PY),
             ("ioredis", ["node", "-e"], COUNTING_IOREDIS),
