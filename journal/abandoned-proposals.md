@@ -36,7 +36,7 @@ run updates a fresh key and waits for every bounded thing to empty.
 | Keep proposals on disk only, with an index | Changes the store, the feed and merges, and still leaks |
 | The proposer goes on after its deadline | Misses crashes |
 | Replicas finish proposals among themselves | They can't sign a record |
-| **Replicas offer old proposals to a writer, which finishes them** | Chosen. [The protocol](../docs/protocol.md) has the rules |
+| **Replicas offer old proposals to a writer, which finishes them** | Chosen. [The protocol](../crates/quorate-protocol/README.md) has the rules |
 
 The design had been checked in a small model, in which all proposals had one size and a lapse took no time. Building it added these:
 

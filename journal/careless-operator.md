@@ -126,9 +126,9 @@ If `status` shows servers as `forked`, discard the directory whose map lost, and
 | Certificate, proof | A cluster, an epoch and a record. It encloses that epoch's map | `verify` exits with 1, as it does if the enclosed map was changed | Stays valid, for the version that it names. A proof about a vote of release 0.2.0 or earlier is refused, since it [can't name an incarnation](../docs/threat-model.md#audits) | Refused |
 | Certificate log | Each line is a certificate or a map | `audit` skips the line, and exits with 2 if none is left | A repeated line counts once | The torn line is skipped |
 | `OWNER_FILE.issued` | Each line names a namespace and a key | The line is ignored | A key that it lacks needs `--unlisted` | The torn line is ignored |
-| Checkpoint | A kind of job, a cluster and a namespace | Refused | An export or backup always [starts anew](../docs/backup.md#resuming). An import stops if its work is gone | An export or backup starts anew, and an import stops. Refused if too little is left to show its kind |
+| Checkpoint | A kind of job, a cluster and a namespace | Refused | An export or backup always [starts anew](../crates/quorate/README.md#resuming). An import stops if its work is gone | An export or backup starts anew, and an import stops. Refused if too little is left to show its kind |
 | `FILE.partial` | Its checkpoint, by its name | Refused if it is a link, another user's or readable by others | The export starts anew | The export starts anew |
 | Export | Nothing, so it imports anywhere | | The last line of a key wins | [Refused](../docs/backup.md#json-lines) |
 | A backup's part or index | The manifest and the inventory, by its hash | `restore` stops, and `backup` refuses the base. A full backup restores without its index | The same | The same |
-| A backup's inventory, which lists its files for [incremental backups](../docs/backup.md#incremental-backups) | The credential, by its signature, and a backup key | `backup` refuses the base | Refused unless its files are there | Refused |
+| A backup's inventory, which lists its files for [incremental backups](../crates/quorate/README.md#restore-points) | The credential, by its signature, and a backup key | `backup` refuses the base | Refused unless its files are there | Refused |
 | A backup's manifest | Its age key and its [signer](../docs/backup.md#who-signed) | Refused under another key or signer | `restore` says when the backup was made | Refused |

@@ -13,7 +13,7 @@ A liar can take new incarnations, and merges for real in each. The `mixed` liars
 | A voter lists a peer with over four recent incarnations only if its watermark stands still | Listing what the liar stored during its merge, for which it gave no receipts |
 | Each peer has a ration of keys, over all its sessions | Whatever a liar asks for beyond that |
 
-The ration is the bound. The rest makes honest reboots and switches cheap too. [The manual](../docs/repair.md) has the rules.
+The ration is the bound. The rest makes honest reboots and switches cheap too. [The manual](../crates/quorate-member/README.md) has the rules.
 
 ## Figures
 

@@ -100,7 +100,7 @@ The model has one new era in each history, and no restore of running members.
 
 ## Certificates, as built
 
-Every [ballot](../docs/protocol.md) begins with an *era*. A revocation, rotation, restore or salvage begins a new one, by a signed *certificate* (`formats/era.rs`).
+Every [ballot](../crates/quorate-protocol/README.md) begins with an *era*. A revocation, rotation, restore or salvage begins a new one, by a signed *certificate* (`formats/era.rs`).
 
 | Certificate | Signer | What it says |
 |---|---|---|
@@ -114,4 +114,4 @@ An era is *complete* in a group once the watermarks and horizons of 2f+1 members
 They then begin and complete a second era, since an honest client may have been repeating a thief's write under its own signature.
 
 Before any server sees a charter, the owner writes its unsigned contents by compare-and-swap to the namespace's *register*. That is a single key in a companion namespace, which only the owner's key can reach.
-So no two copies of the owner's file publish rival charters. An owner that does so on purpose can delay its own namespace's calls. Replicas keep its saved writes by [warrants](../docs/repair.md#warrants).
+So no two copies of the owner's file publish rival charters. An owner that does so on purpose can delay its own namespace's calls. Replicas keep its saved writes by [warrants](../crates/quorate-member/README.md#warrants).

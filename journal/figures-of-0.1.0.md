@@ -2,7 +2,7 @@
 
 Every process of a run shared one machine: 32 virtual AMD EPYC cores and one disk, on a shared host whose speed can move by a
 third within minutes. [Separate machines](figures-of-0.2.0.md) has the 40-server deployment, 36 million missed writes, and scaling
-over machines. [Benchmarking](../docs/benchmarking.md) explains the scripts.
+over machines. [Benchmarking](../docs/performance.md) explains the scripts.
 
 The build is `942fee2`, unless a section names another. Groups have ten replicas (f = 3), fsync and TLS are on, and values have 300 bytes. Three replicas are
 `mixed` liars unless a section says otherwise. CPU counts replicas, gateways and clients. Figures from separate runs are parted by

@@ -1,13 +1,11 @@
 # Figures of 0.2.0 from separate machines
 
-[The manual](figures-of-0.2.0.md) has a summary of these runs.
-
-These figures are for release 0.2.0, unless they name another. Its puts, and its gateways' `SET`, took two rounds and no turn, and so were [faster](../docs/performance.md) than today's.
+These figures are for release 0.2.0, unless they name another. Its puts, and its gateways' `SET`, took two rounds and no turn, and so were [faster](figures-of-0.4.0.md) than today's.
 
 They ran on virtual AMD EPYC machines with 4 GiB of memory a core, on hosts shared with other tenants. **Their network is made of
 tunnels that run on each machine's own cores**, so a packet costs far more than on a real one: with no added delay and almost no
 load, a get took 3 ms. Processors differ by up to a factor of two. Every run has f = 3, fsync, TLS and 300 B values.
-[Benchmarking](../docs/benchmarking.md#several-machines) explains the commands. A figure is from one run unless it is a range.
+[Benchmarking](../bench/README.md#several-machines) explains the commands. A figure is from one run unless it is a range.
 
 Each client machine checked its own record, and found no wrong answer. That can't show a read that is stale only with respect to
 another machine's write; [the promises](../docs/promises.md) have a check that can. A counter that several machines increment was checked only by its final value.
@@ -23,7 +21,7 @@ $bench --preload only
 $bench --preload done --rate 60000 --rtt 20 --warmup 1.5 --duration 4 --start-at $T --json $I.json
 ```
 
-Cells give the range over three runs, in ms, and leave out [hot keys](../docs/benchmarking.md#the-report). No run had an error. The sites that are 3 ms apart have no added delay, and ran with `--rtt 2`.
+Cells give the range over three runs, in ms, and leave out [hot keys](../docs/performance.md#the-report). No run had an error. The sites that are 3 ms apart have no added delay, and ran with `--rtt 2`.
 
 | Sites apart, ms | Clients | Get p50 | Get p99 | Put p50 | Put p99 | Swap p50 | Swap p99 | A hot swap's p50 | Bytes between sites, an operation |
 |---|---|---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # The final check: mutants and seeds
 
-A model that had written none of the product ran every mutant, and traced every failing seed of the last sweep. [The manual](../docs/simulator.md#figures) has the counts.
+A model that had written none of the product ran every mutant, and traced every failing seed of the last sweep. [The manual](../crates/quorate-lab/SIMULATOR.md#figures) has the counts.
 No seed showed a lost write or a wrong answer. One stall of the product was fixed, and four faults of the simulator and one of the mutants' runner.
 
 ## Mutants

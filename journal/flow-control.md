@@ -14,7 +14,7 @@ Every get also had a round, a table of sightings and seven requests of its own, 
 - **A lookup** is a column of ids, answered by a column of fingerprints. Agreeing columns settle a key with no state of its own. The rule is
   `client/columns.rs`, which has no clock. Any other key leaves with the answers so far, recast as the replies that it would have got alone. So the
   old read and probe rules are unchanged, and are still the only code that handles disagreement.
-- **One controller for each group** has a window of batches and two limits on begun operations. [The manual](../docs/choosing-replicas.md) has its rules.
+- **One controller for each group** has a window of batches and two limits on begun operations. [The manual](../crates/quorate-engine/README.md#flow-control) has its rules.
   They come from a model that had run on separate machines with liars and disks, but with no cryptography, swaps or cold reads.
 - The beat, the slowdown, the linger, both pacers and the grid are deleted, with five settings. The last commit that has them is `d0e6f8a`.
 
@@ -117,7 +117,7 @@ A group's *round trip* and *queueing* are the (f+1)th largest of its members'. S
 ### When a batch leaves
 
 A client has one flow controller for each group. A *batch* carries new operations and the later rounds of earlier ones
-together, so each member gets one packet. The first round of its gets is one [lookup](../docs/protocol.md).
+together, so each member gets one packet. The first round of its gets is one [lookup](../crates/quorate-protocol/README.md).
 
 - A batch leaves at once if none is unanswered, or if it has 1,024 operations or 64 KiB of writes. So a lone operation never waits.
 - Otherwise it leaves when a round trip divided by the *window* has passed since the last, unless twice the window less one are unanswered.
@@ -184,5 +184,5 @@ While the map is in its copying phase, a client dials the groups that will take 
 A trial loads ten real replica state machines, three of them liars, from real clients, and a seed replays it. It prints one
 line for each attack: latencies, then the requests, replies, bytes and signature checks that clients spend on an operation,
 and the share of reads that took two rounds and more. The network, disks and processors are a rough model,
-so trust the counts more than the times. `--run-queue` makes replicas wait for their cores, as on a full machine. It checks no answers; the [simulator](../docs/simulator.md) does.
+so trust the counts more than the times. `--run-queue` makes replicas wait for their cores, as on a full machine. It checks no answers; the [simulator](../crates/quorate-lab/SIMULATOR.md) does.
 `bench/distance` and `bench/attacks` measure the same on real processes.

@@ -34,4 +34,4 @@ Writes that are staged count as new keys until their commit ends, so no burst pa
 - Namespaces have shares of the disk and not of the index, so one with many small keys can fill it for all. A quota bounds that.
 - A delete frees its memory only once it is dropped, which is after a day by default.
 - A member with less memory than its peers stops taking their keys, and then holds up the watermark as a full disk does. `status` names that cause `disk_full`, beside the member's state.
-- No replica was run to its limit under a real cap. The gigabyte for other uses comes from the sum of the budgets in [storage](../docs/storage.md).
+- No replica was run to its limit under a real cap. The gigabyte for other uses comes from the sum of the budgets in [storage](../crates/quorate-store/README.md).

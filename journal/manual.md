@@ -42,3 +42,54 @@ The list is therefore a file beside the owner's, and knows only what was done th
 A model that had seen none of the code was given only the manual and the two programs. It ran the README's transfer unchanged, and sized the guide's own example. For a second size it had to guess
 the number of groups and the traffic. In three staged clusters it named a forger, a slow server and a paused one, but the manual gave it no next step for the slow one, and `status` calls that cluster healthy.
 The pages now answer its fifteen questions. `status` still has no note for a slow server, because it can't tell slow from far. The two liars were both the first server, so the trial was easier than it might have been.
+
+## The rewrite for 0.5.0
+
+The manual had grown again, to 53,000 words with the README, and the changelog to 15,000. Each fix had added its exception to the sentence that it concerned, so rare cases came before the usual one, and earlier cuts had
+shortened sentences until their pronouns had no clear subject. Over half of the README was known issues. Its figures were those of three older releases.
+
+### What was decided
+
+- **Move facts, and don't compress them.** A page keeps what a user usually needs, in new sentences. Each rare case went, mostly word for word, to the README of the crate that it concerns, and the page links there.
+  So the repository is hardly shorter, and some facts stand twice: in brief on the page, and exactly in the reference. A list that was only the remainder of each paragraph could not have been read by itself.
+- **The contract stays in the manual.** A first draft moved the exact table of what a server sees, and the limits of merges, to the references. They went back, since they are exceptions to promises.
+  Only the reasons for what no design can prevent have moved. Each core promise now states its rule first, and its exceptions in a paragraph below.
+- **Pages keep their names,** so that old links work, unless the whole page was internal. Recovery got a page of its own, because planned changes and disasters are read at different times.
+- **Tasks are numbered steps:** replacing a server, adding a user, renewing a credential and restoring to a point in time. Each had been spread over several pages.
+- **"Merge" has one meaning in the manual,** which is a replica's catching up. Calls that share a write are "batched". The references and the code still say "merged" for those.
+- **The figures stand in one table,** from which `bench/chart.py` draws the chart. `tests/manual/run` fails if the two differ. Each load has a linear scale of its own, since the loads span a factor of 1,700, and a logarithmic one would hide how far ahead Valkey is.
+  Both pictures have their own white background, so they need no second version for dark pages.
+- **The changelog keeps what is new, and each step that someone must still take.** Fixes that need no step are in [the list of bugs](bugs.md). Steps that a later release undid are gone, such as those for Luau, `--only-signer` and `rotate --disks-restored`.
+- **The archive has the references too,** since the pages link to them.
+
+### Where each old page's facts went
+
+Crates are named without `quorate-`, and stand for their READMEs.
+
+| Old page | The usual cases | The rest |
+|---|---|---|
+| README | README. The transfer in Rust is in transactions.md, where a doc test compiles it | known-issues.md, limits.md |
+| concepts | concepts.md, with prose in place of its two diagrams | Its ancestors are in architecture.md |
+| promises | promises.md | |
+| threat-model | threat-model.md | protocol: the cryptography, audits' findings, and the reasons for what no design prevents |
+| gateway, users, redis-clients | The same pages | gateway |
+| scripts | scripts.md | scripts |
+| collections | collections.md | commands; engine for long lists; gateway for blocking pops |
+| transactions, expiry | The same pages | engine |
+| dead-keys | dead-keys.md | member |
+| library | library.md, and cli.md for the configuration | client |
+| operations | operations.md, recovery.md, and keys.md for credentials | `quorate` |
+| keys | keys.md, and recovery.md for reopening | `quorate`; protocol for eras |
+| backup, changes, cli, files | The same pages, with files in cli.md | `quorate`; replica for its tuning |
+| deployment, monitoring, quotas | The same pages | replica |
+| limits | limits.md has a new table of users' limits | replica, client and gateway each have their rows |
+| protocol, repair, choosing-replicas, storage | | protocol, member, engine and store |
+| architecture | architecture.md | engine |
+| simulator | | crates/quorate-lab/SIMULATOR.md |
+| performance, benchmarking, separate-machines | performance.md | [figures-of-0.4.0.md](figures-of-0.4.0.md), which also has those of collections and storage, and [figures-of-0.2.0.md](figures-of-0.2.0.md) |
+| wallet, sizing, upgrading, lab | The same pages | |
+
+### Checking that nothing was lost
+
+A script split each old page into sentences and cells, and printed those that occur nowhere in the new pages or references. That left about 5,700 words, which a model read beside the new text.
+Nearly all had been reworded. About a dozen facts had been dropped by mistake, and went back. The changelog was not checked in that way, since it was meant to lose its fixes.

@@ -7,7 +7,7 @@ all do. [The threat model](../docs/threat-model.md) has the other assumptions.
 
 `tests/promises/run` checks these on real processes; [its stages and results](#the-whole-check) are below. In the tables,
 `lab/` is `crates/quorate-lab/tests/cluster/`, `cli/` is `crates/quorate/tests/`, and `client/`, `protocol/`, `replica/`
-and `store/` are those crates' `tests/`. Names such as `Durable` are checks that [the simulator](../docs/simulator.md) makes in
+and `store/` are those crates' `tests/`. Names such as `Durable` are checks that [the simulator](../crates/quorate-lab/SIMULATOR.md) makes in
 every run. About 16 seeds in a million [fail its checks of progress](sweep-failures.md).
 
 ## The core promises
@@ -18,7 +18,7 @@ every run. About 16 seeds in a million [fail its checks of progress](sweep-failu
 | **2. Reads of a key are linearizable, and never give a value that no writer signed** | One key at a time: multi-gets, scans and backups are not snapshots. A writer is trusted in its namespace | `Linearizable`, `Authentic`; `lab/attacks.rs`: `three_colluding_liars_of_ten_mislead_no_client` | No wrong answer in 16.8 million operations |
 | **3. Servers never see a name or a value** | They see which id was touched, when, by which credential and kind of request, and its version and exact size. Size can give away a delete | `lab/privacy.rs`: `no_name_or_value_reaches_a_replica`, which also searches decrypted traffic, and `nothing_that_a_replica_sees_groups_one_users_keys`; `quorate-client/src/seal.rs`: `a_ciphertext_opens_only_in_its_own_place` | Neither was in 8.8 GB of replicas' files |
 | **4. With more than f of a group down or cut off, operations stall or are refused, and are never answered wrongly** | Silent liars and merging replicas count as down | `client/operations.rs`: `too_many_servers_down_is_an_error_that_names_them`; `lab/recovery.rs`: `with_four_of_ten_down_restarting_one_restores_service` | No wrong answer through 3 outages, 2 reboots of a whole group, and 6 power cuts |
-| **5. Killing, pausing, cutting off or restarting a node costs only time. One with an old or empty disk catches up before it votes** | While f others stay silent it can't catch up, and its group waits for one of them or [the operator](../docs/operations.md#overrides). So does a group with more than f lost disks | `Merged`, `Liveness`; `lab/recovery.rs`: `a_replica_with_an_old_or_empty_disk_never_helps_to_hide_a_write`; `replica/server/recovery.rs`: `a_rolled_back_disk_is_lost_then_rebuilt`, `a_wiped_disk_is_lost_then_rebuilt` | No wrong answer through 3 wipes, 6 rollbacks and 5 damaged files. Every honest replica voted again |
+| **5. Killing, pausing, cutting off or restarting a node costs only time. One with an old or empty disk catches up before it votes** | While f others stay silent it can't catch up, and its group waits for one of them or [the operator](../docs/recovery.md#overrides). So does a group with more than f lost disks | `Merged`, `Liveness`; `lab/recovery.rs`: `a_replica_with_an_old_or_empty_disk_never_helps_to_hide_a_write`; `replica/server/recovery.rs`: `a_rolled_back_disk_is_lost_then_rebuilt`, `a_wiped_disk_is_lost_then_rebuilt` | No wrong answer through 3 wipes, 6 rollbacks and 5 damaged files. Every honest replica voted again |
 | **6. A compare-and-swap or update takes effect at most once, directly after the value that it read** | A Redis client that resends by itself sends a second update. An update's function may run many times | `AtMostOnce`, `OneSuccessor`; `client/operations.rs`: `contended_updates_each_apply_once`; `cli/commands/gateway.rs`: `counts_through_two_gateways_are_each_given_once_and_in_order` | No update was lost or doubled |
 | **7. Every write ends as saved, not applied, or outcome unknown, and the caller is told which** | A write of unknown outcome may take effect at any later time, until it is settled. So may one whose client or gateway died | `AtMostOnce`; `cli/commands/gateway.rs`: `an_outage_is_reported_and_what_was_not_applied_stays_so` | No write that was reported as not applied was seen |
 
@@ -55,7 +55,7 @@ the upgrade. The rest of these have only their tests.
 | Promise | Limits | Tests |
 |---|---|---|
 | [A rotation](../docs/keys.md) loses nothing, stays linearizable, resumes after a kill, and needs no restart of clients or gateways | A write in flight may end as unknown. A reader's get may wait. On a saturated group it takes about 2,000 keys a second | `lab/chaos.rs`: `the_data_key_is_rotated_under_faults_and_gateways_follow`; `cli/commands/rotation.rs`: `a_rotation_survives_writes_and_a_kill_and_locks_out_the_thief` |
-| Disks that are [restored from before a rotation](../docs/keys.md#after-the-disks-are-restored) lose no key that they hold. Calls work, or fail and name the cause until the owner rotates again | Stop a running `rotate` first | `cli/commands/rotation/restores.rs`: `disks_from_before_a_rotation_lose_no_key`, `a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move`, `a_rotation_does_not_resume_past_what_a_restore_undid` |
+| Disks that are [restored from before a rotation](../docs/recovery.md#reopening-a-namespace) lose no key that they hold. Calls work, or fail and name the cause until the owner rotates again | Stop a running `rotate` first | `cli/commands/rotation/restores.rs`: `disks_from_before_a_rotation_lose_no_key`, `a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move`, `a_rotation_does_not_resume_past_what_a_restore_undid` |
 | Of two rotations at once, at most one succeeds. A revoked credential is not given the data key | | `cli/commands/rotation/owners.rs`: `of_two_rotations_at_once_at_most_one_succeeds`, `a_revoked_credential_is_not_given_the_data_key` |
 | Nothing that a namespace signs stops a rebuild, or has an honest server blamed | | `protocol/hostile/rivals.rs`: `a_record_that_a_later_or_rival_charter_disowns_stops_no_rebuild`; the simulator's hostile namespace |
 | A rotation locks out a thief | The thief can still test guessed names, and decrypt old copies | `quorate-lab/src/sim/tests.rs`: `rotations_lock_out_the_thief_and_lose_nothing` |
@@ -64,7 +64,7 @@ the upgrade. The rest of these have only their tests.
 | Expiry and revocation end sessions, and keep saved writes | Its signatures stay valid until a rotation | `client/access.rs`: `expiry_ends_sessions_and_keeps_writes`, `revocation_ends_sessions_keeps_writes_and_survives_restarts` |
 | A revoked or expired writer can't plant a value without a lying replica | A get of its saved record may wait for repair | `protocol/hostile/revocations.rs`: `a_reader_cannot_plant_the_record_of_a_revoked_or_expired_writer`; the directed schedule `saved-then-revoked` |
 | A revocation is on disk before it is acknowledged, and a rebuilt replica knows it before it votes | | `protocol/hostile/revocations.rs`: `a_revocation_is_acknowledged_only_once_it_is_on_disk`, `a_rebuilt_replica_knows_a_revocation_before_it_votes`, `a_rebuilt_replica_takes_what_a_revoked_writer_had_saved` |
-| `revoke`, `rotate --keep` and `share` refuse [a mistyped key](../docs/keys.md#naming-a-credential) | Not with `--unlisted` | `cli/commands/data.rs`: `a_key_that_nothing_shows_was_issued_is_refused` |
+| `revoke`, `rotate --keep` and `share` refuse [a mistyped key](../crates/quorate/README.md#naming-a-credential) | Not with `--unlisted` | `cli/commands/data.rs`: `a_key_that_nothing_shows_was_issued_is_refused` |
 | A client takes a data key only from its namespace's owner | | `protocol/hostile/operator.rs`: `a_client_takes_a_data_key_only_from_its_own_owner` |
 | A certificate can be checked offline | It names the key by its id | `cli/commands/data.rs`: `a_certificate_is_checked_offline_against_any_map_of_its_cluster` |
 | A certificate is saved or logged with the map of its own epoch | A client keeps its last 64 maps | `quorate/src/data.rs`: `a_certificate_is_saved_with_its_own_map_though_newer_ones_have_arrived`; `client/operations.rs`: `a_certificate_log_that_is_started_again_gets_the_map_again` |
@@ -84,7 +84,7 @@ the upgrade. The rest of these have only their tests.
 | An update [waits in a line](../docs/library.md#waiting-in-line) that moves. Liars alone can't extend its wait, and a timeout that the caller set holds | Ten minutes at most, and never through a gateway | `protocol/hostile/lines.rs`: `an_update_outlasts_its_timeout_while_the_line_moves`, `a_liars_notices_move_no_deadline`, `a_callers_latest_deadline_holds_in_a_line_that_moves` |
 | [The gateway](../docs/gateway.md) answers in order, applies a connection's commands in order, and refuses what it can't honour | With `--unordered-pipelines`, different keys run concurrently | `quorate-lab/tests/cluster/pipelines.rs`; `quorate-gateway/src/tests/waves.rs`; `quorate-gateway/src/tests/`: `a_pipeline_answers_as_one_command_at_a_time_does`, `an_unknown_outcome_fences_its_key_until_the_peer_has_been_told`, `nothing_inside_a_refused_transaction_runs` |
 | A gateway answers before stock Redis clients give up, and does not run a write that waited out its timeout while the gateway was paused | [Long pipelines, and delays that the gateway can't see](../docs/gateway.md#timeouts) | `quorate-gateway/src/tests/deadlines.rs`; `cli/commands/gateway.rs`: `a_write_that_waited_out_a_frozen_gateway_does_not_replace_a_newer_one`; `tests/redis-clients/pauses.py` |
-| A gateway never writes and then drops the reply for lack of memory, and a connection that does not read leaves room for others | [Thousands of them can exhaust it for 2 s](../docs/gateway.md#limits) | `quorate-gateway/src/tests/limits.rs`: `a_reply_that_cannot_fit_is_refused_before_its_write`, `peers_that_never_read_leave_room_for_others_and_give_way` |
+| A gateway never writes and then drops the reply for lack of memory, and a connection that does not read leaves room for others | [Thousands of them can exhaust it for 2 s](../crates/quorate-gateway/README.md#limits) | `quorate-gateway/src/tests/limits.rs`: `a_reply_that_cannot_fit_is_refused_before_its_write`, `peers_that_never_read_leave_room_for_others_and_give_way` |
 | A gateway's read never uses a round that began before it, and a partial `DEL` is never `NOTAPPLIED` | | `quorate-gateway/src/tests/ordering.rs`: `a_read_never_joins_a_round_that_began_before_it`, `a_partial_delete_is_never_reported_as_not_applied` |
 | A gateway that is not on loopback needs a password and TLS, and no browser can send it commands | Guesses are not rate-limited | `quorate-gateway/src/security.rs`: `other_addresses_need_both_a_password_and_tls`; `quorate-gateway/src/tests/commands.rs`: `the_password_guards_every_command`, `http_closes_the_connection_before_its_body` |
 | A gateway's logs and metrics hold no key, value or password | The test covers keys and values | `cli/commands/gateway.rs`: `an_outage_is_reported_and_what_was_not_applied_stays_so` |
@@ -112,14 +112,14 @@ the upgrade. The rest of these have only their tests.
 | Promise | Limits | Tests |
 |---|---|---|
 | A crash drops a torn commit whole, and nothing before it | | `store/conformance/crashes.rs`: `a_torn_commit_is_dropped_whole`, `nothing_saved_is_lost_to_kill_9` |
-| [Damage](../docs/storage.md) is never read as an absent key, nor a reused file's old contents as records | It is found when it is read or scrubbed | `store/conformance/damage.rs`: `damage_is_never_read_as_absence`; `store/conformance/space.rs`: `what_a_reused_file_held_is_never_read_again`; `replica/server/recovery.rs`: `a_file_damaged_in_service_is_repaired_in_process` |
+| [Damage](../crates/quorate-store/README.md) is never read as an absent key, nor a reused file's old contents as records | It is found when it is read or scrubbed | `store/conformance/damage.rs`: `damage_is_never_read_as_absence`; `store/conformance/space.rs`: `what_a_reused_file_held_is_never_read_again`; `replica/server/recovery.rs`: `a_file_damaged_in_service_is_repaired_in_process` |
 | A full disk refuses writes, serves reads and recovers. A lack of file descriptors counts as one | | `lab/resources.rs`: `a_full_disk_refuses_writes_serves_reads_and_recovers`; `store/no_descriptors.rs`: `a_store_with_no_descriptor_for_its_next_segment_refuses_commits_and_recovers` |
-| [Compaction can run](../docs/storage.md#a-full-disk) on a full disk, so deletes and dropped records free space | The disk must once have had room for the reserve | `store/conformance/space.rs`: `random_overwrites_go_on_when_the_records_take_four_fifths_of_the_disk`, `deletes_get_a_store_out_of_a_disk_that_it_filled` |
+| [Compaction can run](../crates/quorate-store/README.md#a-full-disk) on a full disk, so deletes and dropped records free space | The disk must once have had room for the reserve | `store/conformance/space.rs`: `random_overwrites_go_on_when_the_records_take_four_fifths_of_the_disk`, `deletes_get_a_store_out_of_a_disk_that_it_filled` |
 | A dropped record never returns | Under 3% of a segment may stay on the disk as garbage | `store/conformance/retention.rs`: `a_slot_that_comes_back_has_only_what_was_written_since` |
-| [A stray or older file](../docs/storage.md#stray-files) in a store is refused, or the disk counts as lost | The marker, not the store, notices an older copy of the whole directory. A `log-1` store is checked less until its first start | `store/conformance/strays.rs`; `lab/store_files.rs`: `a_peers_segment_never_helps_to_hide_a_write` |
+| [A stray or older file](../crates/quorate-store/README.md#stray-files) in a store is refused, or the disk counts as lost | The marker, not the store, notices an older copy of the whole directory. A `log-1` store is checked less until its first start | `store/conformance/strays.rs`; `lab/store_files.rs`: `a_peers_segment_never_helps_to_hide_a_write` |
 | A failed write or sync costs no replica its disk | Unless the cause is a lack of space, the replica exits | `store/conformance/faults.rs`; `cli/commands/system_calls.rs`: `a_sync_that_fails_on_every_server_costs_none_its_disk` |
 | After a commit has failed, a store takes no more. It refuses a second process, and files of a later format | | `store/conformance/basics.rs`: `a_failed_commit_poisons_the_writer`, `only_one_opens_a_store`, `foreign_files_are_refused` |
-| [A read from the disk](../docs/storage.md#reads) holds up no other request | The file system must have `RWF_NOWAIT` | `protocol/hostile/cold.rs`: `a_cold_read_holds_up_nothing_else`, `a_flood_of_cold_reads_is_shed_and_starves_no_other_session`; `store/conformance/cache.rs`: `a_record_that_is_tried_for_comes_without_a_blocking_read` |
+| [A read from the disk](../crates/quorate-store/README.md#cold-reads) holds up no other request | The file system must have `RWF_NOWAIT` | `protocol/hostile/cold.rs`: `a_cold_read_holds_up_nothing_else`, `a_flood_of_cold_reads_is_shed_and_starves_no_other_session`; `store/conformance/cache.rs`: `a_record_that_is_tried_for_comes_without_a_blocking_read` |
 | No setting puts the marker inside the store, or makes a commit too large for it | | `replica/server/bad_input.rs`: `a_marker_inside_the_store_is_refused_however_its_path_is_spelled`, `no_setting_lets_a_commit_outgrow_the_store` |
 | Stores, certificates and the wire format keep their formats | [The changelog](../CHANGELOG.md) has each exception | `store/conformance/format.rs`: `version_2_still_opens`; `store/conformance/upgrade.rs`; `protocol/formats/fixtures.rs` |
 | A cluster that the last release wrote opens whole, with its keys, credentials, maps, certificates and backups | | `cli/commands/released.rs`, on the archives that `cli/fixtures/make` made with that release |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Passes](passes.md) serve one set of slots in one group. A replica also starts on any disk, merges credentials, follows changes of the map, and obeys overrides. `replica/sync/` does that, and [the manual](../docs/repair.md) says how.
+[Passes](passes.md) serve one set of slots in one group. A replica also starts on any disk, merges credentials, follows changes of the map, and obeys overrides. `replica/sync/` does that, and [the manual](../crates/quorate-member/README.md) says how.
 
 ## Decisions
 

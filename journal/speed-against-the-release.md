@@ -4,7 +4,7 @@ This compares `c038202` with the release, `2c4042e`. Small operations cost less 
 Puts of 16 KiB and lone puts got slower. Neither was profiled.
 
 The builds took turns, three runs each, and no run was dropped. Each of the three series (saturation; calls; etcd and the small cache) had a fresh, quiet machine with
-32 virtual AMD EPYC cores on a shared host. Both builds ran `c038202`'s scripts with their own load generator, by the commands in [the manual](../docs/performance.md).
+32 virtual AMD EPYC cores on a shared host. Both builds ran `c038202`'s scripts with their own load generator, by the commands in [the manual of that time](figures-of-0.4.0.md).
 Neither had an error or a wrong answer. Runs last 1 to 3 s, so small differences may be noise.
 
 ## Targets
@@ -177,7 +177,7 @@ A new cluster starts in 0.11 s. From a cold process, `quorate put` and `quorate 
 
 ### Sizing for 2 billion keys
 
-Four groups of ten servers hold 500 million keys a server. The measured figures are from [storage](../docs/storage.md#figures), which has the
+Four groups of ten servers hold 500 million keys a server. The measured figures are from [storage](figures-of-0.4.0.md#the-store), which has the
 commands. No replica was run above 100 million keys, and the last two columns only multiply.
 
 | | Measured | Extrapolated: a server | Extrapolated: 40 servers |

@@ -35,7 +35,7 @@ A replica's memory under puts doubled. [serving-ballots](serving-ballots.md) and
 
 ## Costs once it had landed
 
-After [a first tuning](tuning-the-replica.md), these are the ratios of medians to 0.3.0, from [three alternate runs of each](../docs/performance.md#cost-at-saturation). Every target is missed.
+After [a first tuning](tuning-the-replica.md), these are the ratios of medians to 0.3.0, from [three alternate runs of each](figures-of-0.4.0.md#cost-at-saturation). Every target is missed.
 
 | For each CPU-second | Ratio | Target |
 |---|---|---|

@@ -27,7 +27,7 @@ The checkers rejected eight faults planted in a record, one planted in Valkey, a
 
 ## One cost
 
-[Unlocked reads](../docs/transactions.md#how-it-works) make every get wait at their transaction's intents. If all writers die, a reader's credential waits until one returns. The promises allow that, but it used to be rare.
+[Unlocked reads](../crates/quorate-engine/README.md#how-a-transaction-works) make every get wait at their transaction's intents. If all writers die, a reader's credential waits until one returns. The promises allow that, but it used to be rare.
 Both builds ran at once, with no fault but the kills of every gateway. A get that times out also fails those behind it in its pipeline.
 
 | | Before this work | After |

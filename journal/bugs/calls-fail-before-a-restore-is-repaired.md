@@ -11,7 +11,7 @@ After the disks were restored from before a rotation, 20 of 40 `MSET`s of new ke
 A transaction also updates one of the namespace's 256 status records, and those are as unreadable as any other key until the owner has carried them again. A status record can't be taken for empty, since it may hold the decision of a committed transaction.
 Passing over such records helps only in a young namespace, because each client spreads its transactions over 16 of them. A `SET` must see whether a transaction holds its key.
 
-The calls fail as not applied, and name the cause. [The procedure](../../docs/operations.md#restoring-a-whole-group) now starts no client until the owner has rotated, which a restore [needs in any case](erased-records-return-after-a-restore.md).
+The calls fail as not applied, and name the cause. [The procedure](../../docs/recovery.md#restoring-a-whole-group) now starts no client until the owner has rotated, which a restore [needs in any case](erased-records-return-after-a-restore.md).
 
 That also ends what [the journal](../rotation-and-restores.md#a-carry-that-outlived-a-restore) had admitted: a carried record that a liar kept from before the restore could outrank later puts. No put is made until that record's generation is void.
 

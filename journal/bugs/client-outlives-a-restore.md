@@ -23,7 +23,7 @@ The brief's guarantee needs one honest copy of each saved write. With every disk
 | Mix the record's digest into the version that callers get | Status records list versions, and clients of 0.2.0 compare them. Applications may have stored them too |
 | A replica refuses a successor whose base it does not hold | A lagging replica must take one, or f liars could stop the key |
 
-So the first step of [the procedure](../../docs/operations.md#restoring-a-whole-group) stops every client. That also ends a third form, in which a gateway that knew later incarnations made the restored group `lost`.
+So the first step of [the procedure](../../docs/recovery.md#restoring-a-whole-group) stops every client. That also ends a third form, in which a gateway that knew later incarnations made the restored group `lost`.
 
 ## Tests and cost
 

@@ -1,6 +1,6 @@
 # A wrong override, a restored memory or too many bad disks can lose writes
 
-**Found by** the authors of recovery and of [the independent check](../independent-check.md), all models. Each part stays a limit, which [the promises](../../docs/promises.md) and [the overrides](../../docs/operations.md#overrides) state.
+**Found by** the authors of recovery and of [the independent check](../independent-check.md), all models. Each part stays a limit, which [the promises](../../docs/promises.md) and [the overrides](../../docs/recovery.md#overrides) state.
 
 | Part | Why no fix is possible |
 |---|---|

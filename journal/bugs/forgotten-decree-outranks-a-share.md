@@ -20,7 +20,7 @@ Every command of the owner reads the register first. If that lists a member of t
 | Rank by serial before completeness | Programs of 0.2.0 would rank the two the other way |
 | Do the same for generations that count by one | Two rotations can share such a number, and the new one would succeed while it kept a credential that it was to drop |
 
-If a running client brings the old decree back, the member stays out until the owner's next command. [The procedure](../../docs/operations.md#restoring-a-whole-group) stops every client, and rotates before any starts.
+If a running client brings the old decree back, the member stays out until the owner's next command. [The procedure](../../docs/recovery.md#restoring-a-whole-group) stops every client, and rotates before any starts.
 
 ## Test
 

@@ -15,7 +15,7 @@ The fault came with 7891e26e, so 0.4.0 has it and earlier releases don't.
 | 3.8486 | Members 1, 2 and 3 have voted, so the write is saved |
 | 4.0860 | Member 0's watermark is past the write, on the sessions of members 1 and 2 |
 
-No client got a wrong answer in that run. By the [two tests](../../docs/protocol.md#two-tests-rulestallyrs), one could have: member 0 and the liar are f+1 holders of the old write with watermarks above the new one, so the old one is current.
+No client got a wrong answer in that run. By the [two tests](../../crates/quorate-protocol/README.md#two-tests-rulestallyrs), one could have: member 0 and the liar are f+1 holders of the old write with watermarks above the new one, so the old one is current.
 A get could then return it, and a lookup could put it in place of the saved write. Neither was shown, in the simulator or on real processes.
 
 **Cause.** A listing reads the store, which shows a commit before the replica hears that it has landed. A lookup reads the acceptor's table first, which keeps the older top until then.

@@ -28,4 +28,4 @@ The tests are in crates/quorate/tests/commands/gateway/forwarding.rs.
 ## What it cost
 
 With tens of groups, writes lose the batching that forwarding gave them. That was not measured again, since it takes hundreds of machines.
-[The earlier figures](../../docs/separate-machines.md) bound it: without any forwarding, gateways reached 48 to 90% of the rate.
+[The earlier figures](../figures-of-0.2.0.md) bound it: without any forwarding, gateways reached 48 to 90% of the rate.

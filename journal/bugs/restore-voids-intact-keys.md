@@ -14,7 +14,7 @@ We rejected waiting for a *later* pass: a merge would then end without the check
 The cost is that a rebuild now copies the void records that it meets before its first f+1 passes end. They still count as absent.
 
 What is left: a liar may be one of the f+1, and the honest one may have missed a record. That takes a liar beside a restore of every disk, one server after another. It stays a limit. To hear from f+1 honest members,
-a replica would need 2f+1 claims, so f silent liars could keep the checkpoint from every rebuilt server, with no restore at all. [The procedure](../../docs/operations.md#restoring-a-whole-group) stops every member before it restores any, so no
+a replica would need 2f+1 claims, so f silent liars could keep the checkpoint from every rebuilt server, with no restore at all. [The procedure](../../docs/recovery.md#restoring-a-whole-group) stops every member before it restores any, so no
 checkpoint survives it.
 
 ## Checkpoints that are already false

@@ -15,7 +15,7 @@ of maps only from its own group and its callers.
 No change ends before each new owner has merged, so such a disk is an old copy. It now counts as lost, and more than f of them wait for `salvage`. A formatted disk with no map counts as lost too if its first map
 is late enough to have ended a change, since installing the current map would otherwise hide a copy that was made before the server's first start.
 
-Each replica now keeps a session to one member of the next group, and offers it its map. [The manual](../../docs/operations.md#restoring-a-whole-group) has a procedure, with a way to rescue the keys that moved.
+Each replica now keeps a session to one member of the next group, and offers it its map. [The manual](../../docs/recovery.md#restoring-a-whole-group) has a procedure, with a way to rescue the keys that moved.
 
 | Rejected | Why |
 |---|---|

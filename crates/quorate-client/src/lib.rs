@@ -111,7 +111,7 @@ pub use scan::{Entry, Scan, ScanPosition};
 pub use transaction::{Declared, Running};
 pub use version::{Version, Versioned};
 
-/// Compiles the README's transfer.
+/// Compiles the manual's transfer.
 #[cfg(doctest)]
-#[doc = include_str!("../../../README.md")]
-struct Readme;
+#[doc = include_str!("../../../docs/transactions.md")]
+struct Manual;

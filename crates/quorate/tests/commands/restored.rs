@@ -1,4 +1,4 @@
-//! Groups whose disks are restored from copies, by the procedure in docs/operations.md and without it.
+//! Groups whose disks are restored from copies, by the procedure in docs/recovery.md and without it.
 
 use std::fs;
 use std::time::{Duration, Instant};

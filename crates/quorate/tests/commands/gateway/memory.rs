@@ -8,7 +8,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use super::{Gateway, Peer, patient_gateway};
 use crate::harness::{Dev, eventually};
 
-/// `docs/limits.md` lets a connection hold about 64 MiB.
+/// The gateway's README lets a connection hold about 64 MiB.
 #[test]
 fn a_transaction_that_deletes_large_values_keeps_to_its_connections_memory() {
     let dev = Dev::start("--gateways 0");
