@@ -37,10 +37,16 @@ Closing behind a reply was meant for every library. But ioredis sends its next c
 | systemd's socket activation | It needs systemd, and can't tell how long a connection has waited |
 | Handing over the open connections too | Not built. It alone would spare ioredis without retries, and Jedis. But logins, names and scripts would need a format that outlasts releases, and a TLS session can't be handed over |
 
-## A pool that looks can still cross the close
+## The last reply and the close travel together
 
-On a busy machine that test failed 8 of 20 runs, always under redis-py, with a broken pipe, a reset or a close. The reply and the close are two system calls. If the gateway loses its core between them, the pool can look before the close and send after it. That cause is read from the code, and was not traced.
-In 40 more runs whose callers went on after such an error, six calls crossed, and every count was exact. So none of them had run, and the close behind a reply makes such a failure rare but does not rule it out.
+On a busy machine that test failed 8 of 20 runs, always under redis-py, with a broken pipe, a reset or a close. The reply and the close were two system calls, and the first wakes the caller, which may take the gateway's core. The pool then looks before the close and sends after it.
+In 40 more runs whose callers went on after such an error, six calls crossed, and every count was exact. For a while the test allowed that.
 
-The test asked for more than this design can give, since a Unix socket can't send a reply and its close at once. It is now **looser**: a call may cross the close, but no dial may be refused and every count must be exact. That passed 20 of 20 runs.
-Over TCP, corking the socket would put the last reply and the close in one segment. That was not tried. Only handing over the open connections would end the crossings.
+Now a draining gateway corks a TCP socket for each turn, so the last reply and the FIN are one segment. The test is strict again, with redis-py over TCP, and checks each of ioredis's replies too.
+
+| Both at once, on two crowded cores | Runs that failed, of 20 |
+|---|---|
+| No cork | 6 |
+| Cork | 0 |
+
+Three crossings remain. A Unix socket can't send a reply and its close at once. A library may send without looking. And a pool may take a connection just as its 100 ms of silence end. Only handing over the open connections would end those.

@@ -12,6 +12,7 @@ import threading
 import time
 import unittest
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import redis
@@ -63,15 +64,12 @@ $client->multi()->set("balance", $balance - 25)->exec();
 # Each has eight callers count until it reads a line, and prints how many answers they got.
 COUNTING_REDIS_PY = """
 import concurrent.futures, redis, threading
-client, stop = redis.Redis(unix_socket_path=PATH, OPTIONS), threading.Event()
+client, stop = redis.Redis("127.0.0.1", PORT, OPTIONS), threading.Event()
 def count(n):
     answers = 0
     while not stop.is_set():
-        try:
-            assert client.incr(f"redis-py{n}") == answers + 1
-            answers += 1
-        except redis.ConnectionError as error:
-            assert "connecting" not in str(error), error
+        answers += 1
+        assert client.incr(f"redis-py{n}") == answers
     return answers
 counts = concurrent.futures.ThreadPoolExecutor(8).map(count, range(8))
 input()
@@ -84,7 +82,7 @@ process.stdin.once("data", () => (stop = true));
 const count = async (_, n) => {
   const client = new (require("ioredis"))({ path: PATH }).on("error", () => {});
   let answers = 0;
-  while (!stop) answers = await client.incr(`ioredis${n}`);
+  while (!stop) require("assert").equal(await client.incr(`ioredis${n}`), ++answers);
   return answers;
 };
 Promise.all(Array.from({ length: 8 }, count)).then((counts) => {
@@ -99,6 +97,18 @@ def settings(library: str, for_watch: bool = True) -> str:
     rows = (ROOT / "docs/redis-clients.md").read_text().splitlines()
     cells = next(row for row in rows if row.startswith(f"| {library}")).split("|")
     return ", ".join(re.findall("`([^`]+)`", cells[3] + cells[4] * for_watch))
+
+
+def restart_in_place(pid: int, address: str | tuple[str, int]) -> None:
+    """Returns once the old run has closed an idle connection, and the new one answers."""
+    for is_old in True, False:
+        with socket.socket(socket.AF_UNIX if isinstance(address, str) else socket.AF_INET) as idle:
+            idle.connect(address)
+            idle.sendall(b"PING\r\n")
+            assert idle.recv(64) == b"+PONG\r\n"
+            if is_old:
+                os.kill(pid, signal.SIGUSR2)
+                idle.recv(64)
 
 
 class Gateway:
@@ -134,17 +144,6 @@ class Gateway:
         with self.lock:
             self.stop(how)
             self.start()
-
-    def restart_in_place(self) -> None:
-        """Returns once the old run has closed an idle connection, and the new one answers."""
-        with socket.socket(socket.AF_UNIX) as idle:
-            idle.connect(self.path)
-            idle.sendall(b"PING\r\n")
-            idle.recv(64)
-            self.process.send_signal(signal.SIGUSR2)
-            idle.recv(64)
-        with redis.Redis(unix_socket_path=self.path) as client:
-            client.ping()
 
     def accept(self) -> None:
         while True:
@@ -215,13 +214,18 @@ class Restarts(unittest.TestCase):
                     self.assertEqual(self.withdraw(command, how), b"1100")
 
     def test_a_restart_in_place_loses_and_doubles_no_call(self) -> None:
-        """No dial is refused, and a call that crosses the close has not run."""
+        """Over TCP, redis-py needs no retry for that. ioredis sends again what has crossed the close."""
+        port = MANIFEST["gateways"][1]["address"].split(":")[1]
+        over_tcp = partial(
+            restart_in_place, MANIFEST["gateways"][1]["pid"], ("127.0.0.1", int(port))
+        )
+        over_unix = partial(restart_in_place, self.gateway.process.pid, self.gateway.path)
         recipes = [
-            ("redis-py", [sys.executable, "-c"], COUNTING_REDIS_PY),
-            ("ioredis", ["node", "-e"], COUNTING_IOREDIS),
+            ("redis-py", [sys.executable, "-c"], COUNTING_REDIS_PY, over_tcp),
+            ("ioredis", ["node", "-e"], COUNTING_IOREDIS, over_unix),
         ]
-        for library, command, template in recipes:
-            program = template.replace("PATH", repr(self.gateway.path))
+        for library, command, template, restart in recipes:
+            program = template.replace("PATH", repr(self.gateway.path)).replace("PORT", port)
             program = program.replace("OPTIONS", settings(library, for_watch=False))
             pipe = subprocess.PIPE
             with (
@@ -230,7 +234,7 @@ class Restarts(unittest.TestCase):
             ):
                 for _ in range(5):
                     self.wait_for_calls(library, callers)
-                    self.gateway.restart_in_place()
+                    restart()
                 self.wait_for_calls(library, callers)
                 answered = int(callers.communicate(b"\n", timeout=60)[0])
                 self.assertEqual((callers.returncode, answered), (0, self.counted(library)))

@@ -118,10 +118,8 @@ pub(crate) async fn serve<S: Store>(
     let mut ends = pin!(join(sender.stopping.cancelled(), shared.draining.cancelled()));
     _ = std::future::poll_fn(|cx| Poll::Ready(ends.as_mut().poll(cx))).await;
     let (mut is_stopping, mut was_idle, mut idle_alarm) = (false, false, Alarm::default());
-    // The runtime's own fairness would cut a burst of results short, and its write in pieces.
-    tokio::task::unconstrained(std::future::poll_fn(|cx| {
-        connection.prefetch();
-        if !is_stopping && !sender.is_killed() && shared.draining.is_cancelled() {
+    let mut turn = |connection: &mut Connection<_, S>, cx: &mut Context, is_draining: bool| {
+        if !is_stopping && !sender.is_killed() && is_draining {
             if !shared.stopping.is_cancelled() {
                 let was_busy = !connection.pipeline.is_empty();
                 if let Poll::Ready(ended) = connection.poll(cx) {
@@ -138,6 +136,20 @@ pub(crate) async fn serve<S: Store>(
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         connection.poll(cx)
+    };
+    // The runtime's own fairness would cut a burst of results short, and its write in pieces.
+    tokio::task::unconstrained(std::future::poll_fn(|cx| {
+        connection.prefetch();
+        // A pool that has read its last reply must find the close behind it, or it would send another command.
+        let is_draining = shared.draining.is_cancelled();
+        if is_draining {
+            connection.socket.cork(true);
+        }
+        let ended = turn(&mut connection, cx, is_draining);
+        if is_draining && ended.is_pending() {
+            connection.socket.cork(false);
+        }
+        ended
     }))
     .await?;
     drop(connection);

@@ -260,6 +260,9 @@ impl AsyncWrite for Socket {
 pub(crate) trait Transport: AsyncRead + AsyncWrite + Unpin {
     /// Whether bytes have come of which the runtime may not know yet.
     fn has_unread(&self) -> bool;
+
+    /// While this is on, TCP holds back the end of what is written, so that a close can share its segment.
+    fn cork(&self, is_on: bool);
 }
 
 impl Transport for &mut Socket {
@@ -267,11 +270,21 @@ impl Transport for &mut Socket {
         let waiting = self.stream.as_ref().map(|it| rustix::io::ioctl_fionread(descriptor(it)));
         matches!(waiting, Some(Ok(1..)))
     }
+
+    fn cork(&self, is_on: bool) {
+        if let Some(Either::Left(tcp)) = &self.stream {
+            _ = sockopt::set_tcp_cork(tcp, is_on);
+        }
+    }
 }
 
 impl Transport for Box<TlsStream<&mut Socket>> {
     fn has_unread(&self) -> bool {
         self.get_ref().0.has_unread()
+    }
+
+    fn cork(&self, is_on: bool) {
+        self.get_ref().0.cork(is_on);
     }
 }
 

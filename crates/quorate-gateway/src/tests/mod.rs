@@ -592,4 +592,6 @@ impl crate::listener::Transport for DuplexStream {
     fn has_unread(&self) -> bool {
         false
     }
+
+    fn cork(&self, _: bool) {}
 }
