@@ -1,6 +1,6 @@
 //! When a member that may have lost data votes again, and what it takes over from another group.
 
-use quorate_member::pass::{Cause, Group, Phase};
+use quorate_member::pass::{Cause, Group, Phase, Settings};
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::{HashedBatch, Held};
 use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
@@ -460,6 +460,21 @@ fn a_newcomer_that_comes_after_the_switch_backs_the_horizon_that_it_takes_over()
     bench.run_for(5 * SECOND);
     assert!(bench.member.passes.has_merged());
     assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Final), ballot(30)));
+}
+
+#[test]
+fn a_newcomer_waits_for_a_silent_old_member_only_once() {
+    let mut bench = Bench::with(4, Settings { page: 1, period: SECOND, ..quick() });
+    let undecided = batch((1..=20).map(|it| write(key(it), 10, &[], b"v")));
+    bench.seal(PEERS, 50);
+    bench.peer(1).hold(&undecided, Accepted);
+    let phase = Phase::Switched { staying: Vec::new() };
+    bench.member.regroup(Group { epoch: 2, phase, ..bench.member.group.clone() });
+    bench.each(PEERS, |peer| peer.epoch = 2);
+    bench.run_for(SECOND);
+    assert_eq!(bench.member.disk.tops().count(), 0);
+    bench.run_for(SECOND);
+    assert_eq!(bench.member.disk.tops().count(), 20);
 }
 
 #[test]

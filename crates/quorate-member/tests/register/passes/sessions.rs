@@ -121,6 +121,26 @@ fn a_peer_that_keeps_taking_incarnations_is_listed_only_when_the_watermark_needs
 }
 
 #[test]
+fn with_no_writers_a_peer_that_keeps_taking_incarnations_is_listed_once_for_each() {
+    let mut bench = Bench::with(0, Settings { longest_pause: 16 * SECOND, ..quick() });
+    for number in 2..12 {
+        bench.peer(1).requests.clear();
+        bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(1), number)]));
+        bench.seal(PEERS, 10 * u64::from(number));
+        bench.run();
+        assert_eq!(bench.watermark(), ballot(10 * u64::from(number)));
+        assert_eq!(
+            bench.peer(1).requests.iter().filter(|it| is_listing(it)).count(),
+            1,
+            "{number}"
+        );
+    }
+    bench.seal([1, 2], 200);
+    bench.run_for(5 * SECOND);
+    assert_eq!(bench.watermark(), ballot(200));
+}
+
+#[test]
 fn a_spare_peer_is_listed_after_a_minute_or_once_writers_rest_or_another_peer_leaves() {
     let endings: [fn(&mut Bench); 3] = [
         |bench| run_beside_writers(bench, 6 * SECOND),
