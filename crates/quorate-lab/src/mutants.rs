@@ -4,24 +4,25 @@
 //! the source gets all of them at once, behind an environment variable, so one build serves every
 //! mutant and the real source holds none.
 
+mod hunt;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
-use std::sync::Mutex;
 use std::{fs, thread};
 
 use anyhow::{Context, ensure};
+use rayon::prelude::*;
 use serde::Deserialize;
+
+use self::hunt::{Hunt, Limits};
 
 const CATALOG: &str = "crates/quorate-lab/mutants";
 /// The crates in which an edit is looked for, unless it names one.
 const MACHINES: [&str; 3] = ["quorate-protocol", "quorate-member", "quorate-engine"];
-const SKIPPED: [&str; 5] = [".git", "corpus", "node_modules", "scratch", "target"];
+/// The copy lies inside the source, so cargo would read a copied `.cargo` as well as the source's.
+const SKIPPED: [&str; 6] = [".cargo", ".git", "corpus", "node_modules", "scratch", "target"];
 const VARIABLE: &str = "QUORATE_MUTANT";
-
-/// What caught a mutant, if anything did.
-type Catch = anyhow::Result<Option<String>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,7 +36,10 @@ struct Mutant {
     /// Whether to hunt it on the model of the cluster, with a hundred times the seeds.
     #[serde(default)]
     model: bool,
+    /// The directed schedule to try first.
+    schedule: Option<String>,
     /// For a rule that the simulator does not see: the arguments of a `cargo test` that must fail.
+    /// They name one package and one of its targets.
     test: Option<String>,
 }
 
@@ -61,9 +65,12 @@ pub struct Args {
     /// How many seeds to try on a mutant that no directed schedule catches.
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
-    /// How many simulations to run at once [default: one for each core]
+    /// How many tests or simulations to run at once [default: one for each core]
     #[arg(long)]
-    threads: Option<NonZeroUsize>,
+    jobs: Option<NonZeroUsize>,
+    /// How long one test, schedule or batch of seeds may take.
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    time_limit: u64,
     /// Only checks that the source compiles with every mutant in it.
     #[arg(long)]
     check: bool,
@@ -198,159 +205,44 @@ fn mirror(from: &Path, to: &Path, replaced: &BTreeMap<PathBuf, String>) -> anyho
     Ok(())
 }
 
-/// The first line that starts with one of `prefixes`, if the command failed.
-fn complaint(output: &Output, prefixes: &[&str]) -> Catch {
-    if output.status.success() {
-        return Ok(None);
-    }
-    let text = String::from_utf8_lossy(&output.stdout);
-    let line = text.lines().find(|line| prefixes.iter().any(|prefix| line.starts_with(prefix)));
-    let line = line.with_context(|| String::from_utf8_lossy(&output.stderr).into_owned())?;
-    Ok(Some(line.splitn(3, ':').take(2).collect::<Vec<_>>().join(":")))
-}
-
-/// A copy of the source that holds every mutant, and the simulator built from it.
-struct Workshop {
-    root: PathBuf,
-    threads: NonZeroUsize,
-    /// The arguments of the tests that have passed with no mutant.
-    passed: BTreeSet<String>,
-}
-
-impl Workshop {
-    fn new(source: &Path, threads: NonZeroUsize) -> anyhow::Result<Self> {
-        let root = source.join("target/mutants");
-        mirror(source, &root, &mutated(source)?)?;
-        eprintln!("building in {}", root.display());
-        Ok(Self { root, threads, passed: BTreeSet::new() })
-    }
-
-    /// An edit may apply, and yet be no expression or have the wrong type.
-    fn check(&self) -> anyhow::Result<()> {
-        let mut command = self.cargo("check");
-        let checked =
-            command.args(["--workspace", "--config=profile.release.opt-level=0"]).output()?;
-        ensure!(checked.status.success(), "{}", String::from_utf8_lossy(&checked.stderr));
-        Ok(())
-    }
-
-    fn build_simulator(&self) -> anyhow::Result<()> {
-        let built = self.cargo("build").arg("--package=quorate-lab").output()?;
-        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-        Ok(())
-    }
-
-    /// Optimising across crates would take longer than all the runs that it speeds up.
-    fn cargo(&self, verb: &str) -> Command {
-        let mut command = Command::new("cargo");
-        command.args([verb, "--release", "--target-dir=target"]).current_dir(&self.root);
-        command.args(["--config=profile.release.lto=false", "--config=profile.release.debug=0"]);
-        command
-    }
-
-    /// The first schedule or seed that fails with mutant `name`, or with none if that is empty.
-    fn simulate(&self, name: &str, what: &str, mode: Option<&str>) -> Catch {
-        let mut command = Command::new(self.root.join("target/release/quorate-lab"));
-        command.env(VARIABLE, name).args(["sim", "--max-failures=1", what]);
-        command.arg(format!("--threads={}", self.threads)).args(mode);
-        complaint(&command.output()?, &["seed ", "schedule "])
-    }
-
-    /// The first of so many seeds that fails with mutant `name` and passes without it.
-    fn try_seeds(&self, name: &str, seeds: u64, mode: Option<&str>) -> Catch {
-        let mut first = 0;
-        while first < seeds
-            && let Some(catch) = self.simulate(name, &format!("--seeds={first}..{seeds}"), mode)?
-        {
-            let seed: u64 = catch.split([' ', ':']).nth(1).context("no seed is named")?.parse()?;
-            if self.simulate("", &format!("--seeds={seed}"), mode)?.is_none() {
-                return Ok(Some(catch));
-            }
-            eprintln!("seed {seed} fails with no mutant too");
-            first = seed + 1;
-        }
-        Ok(None)
-    }
-
-    /// The schedules take one thread, so several mutants meet them at once.
-    fn run_schedules<'a>(
-        &self,
-        mut names: Vec<&'a str>,
-    ) -> anyhow::Result<BTreeMap<&'a str, Catch>> {
-        names.extend((!names.is_empty()).then_some(""));
-        let (queue, catches) = (Mutex::new(names), Mutex::new(BTreeMap::new()));
-        let next = || queue.lock().expect("nothing panics").pop();
-        thread::scope(|scope| {
-            for _ in 0..self.threads.get() {
-                scope.spawn(|| {
-                    while let Some(name) = next() {
-                        let catch = self.simulate(name, "--directed", None);
-                        catches.lock().expect("nothing panics").insert(name, catch);
-                    }
-                });
-            }
-        });
-        let mut catches = catches.into_inner().expect("nothing panics");
-        let control = catches.remove("").transpose()?.flatten();
-        ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
-        Ok(catches)
-    }
-
-    /// The tests that `arguments` name, if they pass without mutant `name` and fail with it.
-    fn test(&mut self, name: &str, arguments: &str) -> Catch {
-        let run = |name| self.cargo("test").args(arguments.split(' ')).env(VARIABLE, name).output();
-        if !self.passed.contains(arguments) {
-            let control = complaint(&run("")?, &["test result: FAILED"])?;
-            ensure!(control.is_none(), "the unbroken source fails `cargo test {arguments}`");
-        }
-        let catch = complaint(&run(name)?, &["test result: FAILED"])?;
-        self.passed.insert(arguments.into());
-        Ok(catch.map(|_| format!("cargo test {arguments}")))
-    }
-}
-
 impl Args {
-    /// Runs the mutants. Fails if any escapes.
+    /// Runs the mutants. Fails if any escapes, or if its test or schedule fails without it too.
     pub fn run(self) -> anyhow::Result<()> {
         let mut mutants = catalog(&self.source)?;
         for name in &self.names {
             ensure!(mutants.contains_key(name), "no mutant is called {name:?}");
         }
         mutants.retain(|name, _| self.names.is_empty() || self.names.contains(name));
-        let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?;
-        let mut copy = Workshop::new(&self.source, threads)?;
+        let root = self.source.join("target/mutants");
+        mirror(&self.source, &root, &mutated(&self.source)?)?;
+        eprintln!("building in {}", root.display());
         if self.check {
-            return copy.check();
+            return hunt::check(&root);
         }
-        let mut escaped = Vec::new();
-        let mut report = |name: &String, catch: Option<String>| match catch {
-            Some(catch) => println!("caught   {name:<28} {catch}"),
-            None => {
-                println!("ESCAPED  {name:<28} {}", mutants[name].rule);
-                escaped.push(name.clone());
-            }
+        let jobs = self.jobs.map_or_else(thread::available_parallelism, Ok)?.get();
+        let limits = Limits {
+            seeds: self.seeds,
+            seconds: self.time_limit,
+            threads: (jobs / mutants.len()).max(1),
         };
-        let mut simulated = Vec::new();
-        for (name, mutant) in &mutants {
-            match &mutant.test {
-                Some(arguments) => report(name, copy.test(name, arguments)?),
-                None => simulated.push((name, mutant)),
+        let hunt = Hunt::build(&root, mutants.values(), limits)?;
+
+        // The longest searches start first.
+        let mut queue = Vec::from_iter(&mutants);
+        queue.sort_by_key(|(_, mutant)| mutant.test.is_some() || mutant.schedule.is_some());
+        let is_missed = |(name, mutant): &(&String, &Mutant)| {
+            let catch = hunt.catch(name, mutant);
+            match &catch {
+                Ok(Some(catcher)) => println!("caught   {name:<28} {catcher}"),
+                Ok(None) => println!("ESCAPED  {name:<28} {}", mutant.rule),
+                Err(error) => println!("UNJUDGED {name:<28} {error:#}"),
             }
-        }
-        if !simulated.is_empty() {
-            copy.build_simulator()?;
-        }
-        let scheduled = simulated.iter().filter(|it| !it.1.model).map(|it| it.0.as_str());
-        let mut directed = copy.run_schedules(scheduled.collect())?;
-        for (name, Mutant { eras, model, .. }) in simulated {
-            let catch = match directed.remove(name.as_str()).transpose()?.flatten() {
-                None if *model => copy.try_seeds(name, 100 * self.seeds, Some("--model"))?,
-                None => copy.try_seeds(name, self.seeds, eras.then_some("--eras"))?,
-                caught => caught,
-            };
-            report(name, catch);
-        }
-        ensure!(escaped.is_empty(), "nothing caught {}", escaped.join(", "));
+            !matches!(catch, Ok(Some(_)))
+        };
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(jobs).build()?;
+        let missed = queue.into_iter().par_bridge().filter(is_missed);
+        let missed: Vec<&str> = pool.install(|| missed.map(|(name, _)| name.as_str()).collect());
+        ensure!(missed.is_empty(), "nothing caught {}", missed.join(" "));
         Ok(())
     }
 }
@@ -371,8 +263,11 @@ mod tests {
     fn every_mutant_still_applies() {
         let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
         let all: String = mutated(&root).unwrap().into_values().collect();
-        for name in catalog(&root).unwrap().keys() {
+        for (name, mutant) in catalog(&root).unwrap() {
             assert!(all.contains(&format!("MUTANT == {name:?}")), "{name} changes nothing");
+            mutant.test.as_deref().map(hunt::Test::parse).transpose().expect(&name);
+            let is_known = |it: String| crate::sim::schedules().any(|known| known == it);
+            assert!(mutant.schedule.is_none_or(is_known), "{name} names no schedule");
         }
     }
 }

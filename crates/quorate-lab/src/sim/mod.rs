@@ -91,6 +91,11 @@ pub fn run(seed: u64, options: Options) -> Run {
     simulate(seed, options.trace, plan, World::storm)
 }
 
+/// The names of the directed schedules.
+pub fn schedules() -> impl Iterator<Item = &'static str> {
+    SCHEDULES.iter().map(|schedule| schedule.name)
+}
+
 /// Runs the directed schedules, or the one named, prints each failure, and returns how many failed. It starts no
 /// more after `max_failures`.
 pub fn run_directed(only: Option<&str>, trace: bool, max_failures: usize) -> usize {
