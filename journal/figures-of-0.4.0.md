@@ -1,6 +1,6 @@
 # Figures that the manual had up to 0.4.1
 
-The manual has only the present release's figures, so these moved here. [Those from separate machines](../docs/figures-of-0.2.0.md) have their own entry.
+The manual has only the present release's figures, so these moved here. [Those from separate machines](figures-of-0.2.0.md) have their own entry.
 
 The costs at saturation are for release 0.4.0. The other figures are for earlier releases, whose writes took another path, and for 0.3.0 unless they name another. Their gateways had [unordered pipelines](../docs/gateway.md#unordered-pipelines).
 

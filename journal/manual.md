@@ -92,4 +92,5 @@ Crates are named without `quorate-`, and stand for their READMEs.
 ### Checking that nothing was lost
 
 A script split each old page into sentences and cells, and printed those that occur nowhere in the new pages or references. That left about 5,700 words, which a model read beside the new text.
-Nearly all had been reworded. About a dozen facts had been dropped by mistake, and went back. The changelog was not checked in that way, since it was meant to lose its fixes.
+Nearly all had been reworded. About a dozen facts had been dropped by mistake, and went back. The changelog was meant to lose its fixes, so only its upgrade steps were compared, by reading.
+The new steps for replacing a server, adding a user and restoring to a point in time were followed once on a local cluster. `tests/manual/run` runs only the `sh` blocks, and so not those.
