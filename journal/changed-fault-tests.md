@@ -128,3 +128,7 @@ A restore or a salvage now [waits for the owner](closing-a-namespace.md), so eve
 
 `nearby_slow_liars_are_passed_over_and_cost_few_requests` let slow liars add 5% to an operation's requests, on one seed. It failed when the run *without* liars got cheaper, from 10.54 to 10.47, while the attacked one stayed at 11.01.
 No way to save the attacked run's last 0.02 requests was looked for. The test now bounds that run by 11.06, which is what the old check allowed before, and keeps the 5% over three seeds. Their shares are 5.2%, 4.4% and 3.4%.
+
+## A gateway's restart
+
+`test_a_restart_in_place_loses_and_doubles_no_call` was loosened after it failed, and is strict again now that the gateway is fixed for TCP. [A second reader](restarting-a-gateway.md#a-second-reading-of-the-test) has judged both forms.

@@ -64,3 +64,20 @@ A liar can make any salvage wait for a verdict, as it could already make the com
 | `commands::drops` | Both verdicts on real processes, with an old copy and with restored old owners |
 
 The mutants are `salvage-does-not-ask` and `salvage-trusts-any-witness`. The simulator's operator knows who lies, and trusts the others.
+
+## A second reading
+
+A tester, a model that wrote none of this, looked for a salvage that gives a wrong answer without asking. **The rule stands, for the members that answer.**
+
+| Attack | Result |
+|---|---|
+| f liars and an old copy refute an honest witness | It takes f+1 watermarks, and the old copy's is below the delete that it lacks. The wait keeps it there |
+| A liar's early discard time or clock hides a doubt | The time is the writer's, and signed. A liar's clock withdraws only its own word, and an honest one's only doubts about a write that has expired |
+| A harmless lower candidate hides a doubted one, since only the lowest is weighed | Both are current only if f+1 watermarks of the lower have passed the higher, which then was never chosen |
+| The witness has rebooted | It still counts. Only a lost disk does not |
+| **The only witness is down, and declared** | **Its keys return, and nothing asks.** With one old copy and two lost disks, all 50 dropped keys came back on real programs. With the witness running, the group waited for a verdict |
+
+The last is no flaw of the rule, since a disk that nobody can read is as good as none. It is [the case that no design prevents](what-no-design-prevents.md#a-salvage-brings-back-a-dropped-key), and the promise allows it.
+But the operator's word to `declare` is true there, and the manual spoke only of whether such a disk exists. It now says that the member must be running.
+
+The two runs that look the same do so. A salvage also still gives up writes that no honest member has, which is what `--accept-loss` asks.

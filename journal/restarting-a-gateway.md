@@ -50,3 +50,13 @@ Now a draining gateway corks a TCP socket for each turn, so the last reply and t
 | Cork | 0 |
 
 Three crossings remain. A Unix socket can't send a reply and its close at once. A library may send without looking. And a pool may take a connection just as its 100 ms of silence end. Only handing over the open connections would end those.
+
+## A second reading of the test
+
+A tester, a model, judged both forms.
+
+- **The loosened form was too loose.** It took any number of crossings, so a gateway that closed all connections at once would have passed. Its counts did still show that no crossed call had run.
+- **Its ioredis half could not see a doubled call, in either form.** It took the last reply for the number of answers, and compared that with the counter that had given the reply. It now counts them.
+- **Today's form is as strict as the first,** but for its transport: redis-py has moved from a Unix socket to TCP. The crossing on a Unix socket is a known issue, and ioredis still checks there that a crossed call has not run.
+
+The test is newer than 0.4.1, so none of its forms loosened that release's tests.

@@ -61,3 +61,20 @@ Each line of the README's list and of [bugs.md](bugs.md) was read for a loss or 
 - A slow write shortens a lifetime. The lifetime never counts from before its call, as in Redis if the reply is slow.
 - A doubt that one member's horizon ended early broke what the library's manual says of updates that change nothing. It is [fixed](bugs/one-copys-horizon-hides-absent-keys.md).
 - Three leads could be wrong answers, and nobody has reproduced them: one write lost under `WATCH` beside two Redis libraries, one cycle in a recorded load, and one key flagged at a `RENAME`.
+
+## A third reading, before the release
+
+A tester, a model, found a verdict above for each of the four cases, and a row for each in the threat model. It agrees with them, and narrows one:
+the honest disk from after a delete helps only if its server [is running](doubted-keys.md#a-second-reading) during the salvage.
+
+It then read each line of [the known issues](../docs/known-issues.md), which have left the README. **None is a loss or a wrong answer** within the promised faults. These come nearest:
+
+| Line | Why it is neither |
+|---|---|
+| A slow write shortens a lifetime | The lifetime still counts from within the call |
+| `import --from` makes a full Redis evict a few keys | That Redis does so for any connection, as it was told to |
+| After a restore by 0.4.1 or earlier, an erased revocation or rotation can return | It blocks a key, and that release's restore had passed the bound of the first promise |
+| Bad sectors on more than f servers need `salvage` | The group stops first, and the operator accepts the loss |
+| A command crosses a restarting gateway's close | It has not run, and its caller gets an error |
+
+The three leads above are still not reproduced, and so not refuted.

@@ -10,3 +10,6 @@ The entry that had timed out counted as a refusal. So the home began again as if
 **The fix.** Only a write with an effect waits for consent, and that is made only while no other is in doubt. An assertion says so.
 
 **Tests.** `a_preempted_write_of_an_absent_key_is_shut_out_without_consent`, and the mutant `placeholder-waits-for-consent`. Without the fix the test fails at that assertion. It does not stage the second increment. The simulator has no writes with consent.
+
+**A tester's try.** Six gateways made keys hot while they were absent. The origins were frozen while the home waited for their consent, and the servers restarted meanwhile. One origin then froze again, or died.
+With the fix taken out, the home met the assertion in the first round. With it, all 120 counters agreed with their 600 replies, in 20 rounds, of which 8 were at f = 3 beside three liars.

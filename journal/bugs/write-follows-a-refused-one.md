@@ -58,3 +58,5 @@ The price is that an overwrite through another gateway halts the pipeline. It en
 Jedis and ioredis show that only in their replies. `a_write_that_has_waited_out_a_stall_replaces_no_later_one` therefore now expects the next write to be refused too, unless pipelines are unordered, as 0.4.1's were.
 
 `no_write_follows_one_that_an_earlier_overwrite_with_a_fast_clock_has_ended` and `an_overwrite_during_a_pause_ends_a_write_and_may_still_be_from_before_it` failed before.
+
+A tester tried that on real programs, with a clock that was 0.3 to 60 s ahead, and with the gateway or the servers paused. All 240 credits were refused, and no debit ran. With the fix taken out, 192 did.
