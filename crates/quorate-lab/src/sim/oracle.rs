@@ -140,7 +140,7 @@ impl Oracle {
         }
         let live = self.history.iter().filter(|entry| entry.outcome != Outcome::NotApplied);
         let allowed: BTreeSet<Value> = live.filter_map(|entry| written(entry.action)).collect();
-        let is_allowed = |value| allowed.contains(&value) || self.restores.values.contains(&value);
+        let is_allowed = |value| allowed.contains(&value) || self.restores.allows(value);
         let applied = self.writes.all_decided().flat_map(|signed| &signed.values);
         let given_up = applied.copied().find(|value| !is_allowed(*value));
         if let Some(value) = given_up {

@@ -268,6 +268,35 @@ pub fn put_outlives_two_restores(world: &mut World) {
     world.expect_known_outcomes();
 }
 
+/// Only A's copy has a write that two updates share. It stays open until another group has been restored too.
+#[test]
+fn a_merged_write_that_a_restore_left_open_may_take_effect_after_another_groups_restore() {
+    super::passes(|world| {
+        world.shorten_grace(3600 * SECOND);
+        world.begin_growing();
+        let key = world.add_key_of(0);
+        (0..2).for_each(|_| world.proceed());
+        world.copy_disks();
+        (0..2).for_each(|_| world.begin(0, Update, key));
+        world.talk(0, ALL);
+        let shared = world.top(A, key);
+        let values = world.oracle.writes.get(&shared.fingerprint).map(|it| it.values.len());
+        world.expect(values == Some(2), "the updates share no write");
+        world.copy_disk(A);
+        (0..world.users.len()).for_each(|user| world.talk(user, &[]));
+        world.restore();
+        (4..8).for_each(|server| world.copy_disk(server));
+        world.restore();
+        let decided =
+            |world: &World| world.oracle.writes.last_decided(&world.keys[key], |_, _| true);
+        world.expect(decided(world).is_absent(), "the write did not stay open");
+        world.perform(1, Get, key, &[A, B, C]);
+        world.expect_idle(1, "the get waits");
+        let values = world.oracle.writes.get(&decided(world).fingerprint).map(|it| it.values.len());
+        world.expect(values == Some(2), "the write has died");
+    });
+}
+
 /// A's copy is from after its peers' reboots, so they count as lost. Nothing backs its watermark as a floor.
 pub fn floor_of_the_only_copy(world: &mut World) {
     world.shorten_grace(3600 * SECOND);

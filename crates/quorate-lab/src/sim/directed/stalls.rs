@@ -21,7 +21,7 @@ const NEW: &[usize] = &[4, 5, 6, 7];
 
 impl World {
     /// Adds a key that the change under way gives to this group.
-    fn add_key_of(&mut self, group: GroupId) -> usize {
+    pub(super) fn add_key_of(&mut self, group: GroupId) -> usize {
         loop {
             let key = self.add_key();
             if placement::target(self.operator.map()).group_of(&self.keys[key].id) == group {
@@ -30,13 +30,13 @@ impl World {
         }
     }
 
-    fn begin_growing(&mut self) {
+    pub(super) fn begin_growing(&mut self) {
         self.revise(&[], NEW.len(), "change: grow");
         self.pause();
     }
 
     /// Signs the change's next map.
-    fn proceed(&mut self) {
+    pub(super) fn proceed(&mut self) {
         self.switch();
         self.run_for(SECOND / 2);
     }

@@ -19,8 +19,10 @@ pub struct Restores {
     ended: u64,
     /// The first ballot of that era.
     pub first_ballot: Ballot,
-    /// The values that had been signed by then.
-    pub values: BTreeSet<Value>,
+    /// The values that had been decided when it began.
+    decided: BTreeSet<Value>,
+    /// Those that the last restore of their key has left open, each with that key.
+    open: BTreeMap<Value, u64>,
     /// When the last one began, if its copies were marked.
     marked: Option<u64>,
     /// The keys that it left alone, each with the time at which its history began.
@@ -37,6 +39,11 @@ impl Restores {
     /// Whether a call that began then may have met disks from before a restore.
     pub fn overlap(&self, start: u64) -> bool {
         start < self.ended
+    }
+
+    /// Whether a value is from before its key's history, and may take effect in that.
+    pub fn allows(&self, value: Value) -> bool {
+        self.decided.contains(&value) || self.open.contains_key(&value)
     }
 
     fn history_began(&self, key: u64) -> u64 {
@@ -56,7 +63,11 @@ impl Oracle {
         }
         let is_new = |value| self.history.iter().all(|it| written(it.action) != Some(value));
         let action = match written(entry.action) {
-            Some(value) if self.restores.values.insert(value) && is_new(value) => {
+            Some(value) if !self.restores.allows(value) => {
+                self.restores.open.insert(value, entry.key);
+                if !is_new(value) {
+                    return;
+                }
                 Action::Put { value }
             }
             None if entry.action == Action::Delete => Action::Delete,
@@ -107,14 +118,17 @@ impl Oracle {
         let (judged, running): (Vec<_>, Vec<_>) =
             running.into_iter().partition(|it| self.restores.is_judged(it));
         // A running call may not have signed its value yet.
-        let signed = self.restores.values.clone();
+        let signed = self.restores.open.clone();
         running.into_iter().for_each(|entry| self.record(entry));
-        self.restores.values = signed;
+        self.restores.open = signed;
         let kept = self.history.iter().copied().filter(|it| spared.contains(&it.key)).collect();
         self.history.extend(judged);
         self.judge_history();
         // A write that an earlier restore left open may have died since, and its call may sign the value again.
-        self.restores.values = self.writes.all_decided().flat_map(|it| it.values.clone()).collect();
+        // A spared key's history goes on, so what is open there stays open.
+        self.restores.open.retain(|_, key| spared.contains(key));
+        self.restores.decided =
+            self.writes.all_decided().flat_map(|it| it.values.clone()).collect();
         (self.history, self.unknowns) = (kept, Default::default());
         self.restores.spared =
             spared.into_iter().map(|key| (key, self.restores.history_began(key))).collect();
@@ -153,7 +167,7 @@ impl Oracle {
                     let (client, key, start) = (u32::MAX, index, 0);
                     entries.push(Entry { client, key, action, start, end, outcome });
                 }
-                self.restores.values.extend(&signed.values);
+                self.restores.open.extend(signed.values.iter().map(|&value| (value, index)));
             }
             self.history.extend(entries);
             self.add_merged_values(index, &key, running);
