@@ -159,6 +159,22 @@ pub fn offered_by_all(world: &mut World) {
     world.expect(!world.has_open_writes(ALL), "the write is still open");
 }
 
+/// A and B are full with one key's write, and C and D with another's. The only writer has an update of each running,
+/// which two members refuse, and the writes that the offers ask for wait behind those.
+#[test]
+fn an_update_that_holds_up_an_offered_key_may_use_the_room_for_deciding_it() {
+    super::passes(|world| {
+        world.shrink_room(2);
+        let user = world.newcomer();
+        world.abandon(&[(0, &[A, B]), (1, &[C, D])]);
+        (0..2).for_each(|key| world.begin(user, Update, key));
+        world.pause();
+        world.expect(!world.users[user].is_idle(), "the members have room");
+        ALL.iter().for_each(|&member| world.offer_to(user, member, member / 2));
+        world.expect_idle(user, "the updates hold up the writes that would make room for them");
+    });
+}
+
 /// A liar whose reserve is full is the first to offer A's write, and A's own offer comes second.
 pub fn liar_offers_first(world: &mut World) {
     world.fill_the_liars_reserve();

@@ -134,7 +134,7 @@ impl<C: Cipher> Client<C> {
         writes.push(&self.cx, entry);
     }
 
-    /// Queues an identity write that may use the replicas' room for deciding open writes.
+    /// Queues an identity write that may use the replicas' room for deciding open writes. So may the calls ahead of it.
     pub(crate) fn decide(&mut self, job: JobId, id: Id) {
         if self.rows.of(&id).is_some_and(|it| it.entries.all().iter().any(|entry| entry.must_write))
         {
@@ -142,6 +142,9 @@ impl<C: Cipher> Client<C> {
         }
         let mut entry = Entry::new(job, None, Growth::Create);
         entry.must_write = true;
+        if let Some(call) = self.rows.of(&id).and_then(Writes::call) {
+            call.is_urgent = true;
+        }
         self.admit_entry(id, entry);
     }
 

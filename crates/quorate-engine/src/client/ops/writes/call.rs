@@ -76,6 +76,7 @@ pub(super) struct Call {
     pub(super) is_withdrawn: bool,
     /// Its first prepare's lookup and its number there, while that counts its promises.
     pub(super) column: Option<(RequestId, usize)>,
+    /// Whether its prepares may use the members' room for deciding open writes.
     pub(super) is_urgent: bool,
     /// Its ballots must be above this.
     pub(super) above: Ballot,
@@ -621,7 +622,8 @@ impl Call {
     fn awaited_prepare(&self) -> Option<Request> {
         let prepare =
             self.prepare.filter(|_| self.offer.is_none() && !self.proposer.is_accepting());
-        prepare.map(|prepare| Request::Ask(self.id, Ask::Prepare(prepare)))
+        let is_urgent = self.is_urgent;
+        prepare.map(|prepare| Request::Ask(self.id, Ask::Prepare(Prepare { is_urgent, ..prepare })))
     }
 
     /// Sends the prepare to the members that have yet to be asked.

@@ -88,6 +88,11 @@ impl Entries {
         &self.all[self.merged..]
     }
 
+    /// Whether the merged ones are gets.
+    pub(super) fn are_gets(&self) -> bool {
+        self.merged().first().is_some_and(|entry| entry.write.is_none())
+    }
+
     /// Merges the first that are queued. Gets share no call with writes, since they report the rank of the write
     /// that decides them. One that adopts a write shares none at all.
     pub(super) fn merge_first(&mut self) {

@@ -298,7 +298,8 @@ impl Writes {
     /// Begins a call for the first operations that wait.
     fn begin(&mut self, cx: &mut Context<impl Cipher>, kept: Option<KeptPromise>) -> &mut Call {
         self.entries.merge_first();
-        let is_get = self.entries.merged()[0].write.is_none();
+        let is_get = self.entries.are_gets();
+        let is_urgent = is_get || self.entries.queued().iter().any(|entry| entry.must_write);
         let writes = || self.entries.merged().iter().filter_map(|entry| entry.write.as_ref());
         // In a namespace that is short of room, an overwrite must know the size of what it replaces.
         let is_blind = !is_get
@@ -321,7 +322,7 @@ impl Writes {
         });
         let Running { call, staked, .. } = &mut **self.running.insert(running);
         (call.is_urgent, call.above) =
-            (is_get, writes().map(|it| it.above).max().unwrap_or_default());
+            (is_urgent, writes().map(|it| it.above).max().unwrap_or_default());
         call.turn = writes().filter_map(|it| it.turn).max();
         let first = &mut self.entries.merged_mut()[0];
         if let Some(write) = first.write.as_mut().and_then(|it| it.adopted.take()) {
@@ -505,6 +506,7 @@ impl Writes {
             return Ok(Some(Stop::Waiting));
         }
         let Call { group, goal, began, .. } = running.call;
+        let are_gets = self.entries.are_gets();
         let held_until = running.hold.as_ref().map(|it| it.until);
         let mut parent = running.call.offer.clone().expect("an offer stands");
         // It may no longer have been current when they came. Only a write shows that it was.
@@ -549,7 +551,7 @@ impl Writes {
             false => outlook.times,
         };
         if let Some(Parent { write, watermark, missing_under, .. }) =
-            running.call.offer.as_ref().filter(|_| running.call.is_urgent).cloned()
+            running.call.offer.as_ref().filter(|_| are_gets).cloned()
         {
             let write = write.map(Arc::unwrap_or_clone);
             running.read = Some(Read { write, watermark, missing_under }.into());
