@@ -152,7 +152,7 @@ In about 1,300 runs with room for one open write or two prepares, 15 had a wait 
 | Cause | Fix |
 |---|---|
 | A full table looked up its chosen writes too seldom | [Fixed](bugs/full-table-backs-off.md) |
-| A call in doubt had failed so often that its pause before a retry passed its deadline. The same client's next call of that key waited 20 s behind it | None. The pause doubles so that a liar's refusals can't beat a slow member |
+| A call in doubt had failed so often that its pause before a retry passed its deadline. The same client's next call of that key waited 20 s behind it | [Fixed later](bugs/pause-passes-the-deadline.md) |
 | A transaction's keys took turns in the table, while the horizon passed each attempt within a second | None. It takes a grace of under a second |
 
 ## All the sweeps from seed 10000000
@@ -176,13 +176,13 @@ In three of them an audit ran out of time behind other transactions, which may b
 Of 118,000 seeds 26 failed, and 10 of 30,000 with `--eras`. In 18 a merge did not end, and in 11 a reader waited for a writer. **No fix of a stall was attempted.**
 
 `--eras` seed 10311753 failed `AtMostOnce` on the value of a swap that had succeeded. Its client had merged it with later calls, so no write ended with it. The key's group was restored, which left such writes open.
-Then the other group was restored. The checker kept the key's history, but reset its open values to the decided ones, and so refused the value when a write that carried it was decided again. The fault is the checker's.
+Then the other group was restored. The checker kept the key's history, but reset its open values to the decided ones, and so refused the value when a write that carried it was decided again. The fault is the checker's, and [is fixed](bugs/checker-forgets-a-spared-keys-open-values.md).
 
 The table has what the traces of some stalls show. Seeds below 10300000 ran on c3ae0873. No experiment has confirmed any of it.
 
 | Seeds | What the trace shows |
 |---|---|
-| 10254185 | Members had room for one open write. Two held one key's, and two held another's, so each pair refused the other key's prepares as busy. The live call's prepares were not urgent, and nothing was written for 45 s. Seed 154 with eras did the same at `425d66fd`. Members offered both keys to that call's client 250 times, and its deciding writes seem to have queued behind its ordinary calls |
+| 10254185 | Members had room for one open write. Two held one key's, and two held another's, so each pair refused the other key's prepares as busy. The live call's prepares were not urgent, and nothing was written for 45 s. Seed 154 with eras did the same at `425d66fd`. Members offered both keys to that call's client 250 times, and its deciding writes seem to have queued behind its ordinary calls. A schedule has since confirmed that this stalls, and [it is fixed](bugs/deciding-write-queues-behind-an-ordinary-call.md) |
 | 10252136, 10279578 | Members had room for three open writes and two prepares, or for one open write. The audit's writes came up to 16 s apart. Whether that is a regression is not known |
 | 10262243, 10267558, 10300834, 10314495, 10317020, 10325507, 10350619 | A switch or a voter's merge came soon after the write, and left copies in place of votes. They look like [the lost vote](bugs/switch-discards-votes.md#what-stays-open), but the check is meant to excuse a voter's reboot. In 10267558 the third accept came after another voter had rebooted. In 10317020 a newcomer stored the write as final, and later as a copy |
 | 10337703, 10355973, and 10271276, 10276714 and 10281924 with `--eras` | `status` calls a liar `unverified` in the hostile namespace. In the last three its ceiling is in an era that honest members lack, and in 10271276 it alone is in a restore that the operator did sign |

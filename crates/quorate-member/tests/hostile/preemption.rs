@@ -60,6 +60,22 @@ fn a_writer_that_keeps_losing_pauses_between_its_ballots() {
     assert!((8..40).contains(&prepares), "{prepares} ballots in five seconds");
 }
 
+/// Either all members preempt it for most of its time, or one does while another is silent.
+#[test]
+fn a_writer_that_has_kept_losing_tries_once_more_before_its_deadline() {
+    for (preempting, tenths) in [4, 1].into_iter().flat_map(|it| (36..45).map(move |at| (it, at))) {
+        let mut wired = Wired::new();
+        wired.down.speeds[3] = 0;
+        wired.tamper = Box::new(move |member, replies| {
+            replies.iter_mut().filter(|_| member < preempting).for_each(|it| preempt(it, 1));
+        });
+        wired.submit(1, Operation::put(vec![7]));
+        wired.run(tenths * SECOND / 10);
+        wired.tamper = Box::new(|_, _| {});
+        assert!(wired.finish(1).is_ok(), "{preempting} preempted it for {tenths} tenths");
+    }
+}
+
 /// A client's first update asks one member for the value afterwards, and that may be the one that skipped it.
 #[test]
 fn a_member_that_is_asked_for_a_value_gets_the_prepare_that_it_skipped_at_once() {

@@ -13,6 +13,8 @@ use quorate_protocol::wire::Refusal;
 /// Enough for the ballots to pass the minimum of a replica that has just restarted.
 const QUICK_FAILURES: u32 = 6;
 const LONGEST_PAUSE: Micros = SECOND;
+/// No pause reaches into the last so many graces before a call's deadline, which leaves it time for one more ballot.
+const LAST_TRY: Micros = 4;
 /// The time that each byte of a write is allowed on a slow link, while a promise waits for it.
 const SLOWEST_BYTE: Micros = 64;
 /// How long a signed write hopes for room.
@@ -21,6 +23,11 @@ const WAIT_FOR_ROOM: Micros = SECOND;
 /// How long a first turn is, in microseconds.
 pub(crate) fn first_turn(cx: &mut Context<impl Cipher>, group: GroupId) -> u32 {
     (100 * MILLISECOND + 4 * cx.hedge(group)).try_into().unwrap_or(u32::MAX)
+}
+
+/// Shortens a wait that would run through `latest`.
+fn ending_by(latest: Micros, now: Micros, wait: Micros) -> Micros {
+    if now < latest { wait.min(latest - now) } else { wait }
 }
 
 /// What a call waits for.
@@ -51,6 +58,8 @@ pub(super) struct Patience {
     failures: u32,
     overruns: u32,
     full_since: Option<Micros>,
+    /// When its last ballot must begin.
+    last_try: Micros,
 }
 
 impl Patience {
@@ -64,6 +73,7 @@ impl Patience {
             failures: 0,
             overruns: 0,
             full_since: None,
+            last_try: 0,
         }
     }
 
@@ -120,6 +130,7 @@ impl Patience {
         awaited: Awaited,
         deadline: Micros,
     ) -> Option<Micros> {
+        self.last_try = deadline.saturating_sub(LAST_TRY * cx.grace(group));
         self.retry.take_if(|(earlier, _)| *earlier != awaited);
         let answered = self.members.iter().filter(|member| member.has_answered).count();
         if self.retry.is_none() && answered >= cx.quorum() {
@@ -127,11 +138,12 @@ impl Patience {
             let doublings =
                 self.retries.min(4) + self.overruns + self.failures.saturating_sub(QUICK_FAILURES);
             let (now, grace) = (cx.now.steady, cx.grace(group));
+            // The retry may end the ballot, and so comes before the pause that follows that.
+            let latest = self.last_try.saturating_sub(grace);
+            let doubled = ending_by(latest, now, grace << doublings.min(8)).max(grace);
             let wait = match awaited {
-                Awaited::Promises => grace << doublings.min(8),
-                Awaited::Votes => {
-                    (grace << doublings.min(8)) + cx.group(group).ranking.signal.vote_trip
-                }
+                Awaited::Promises => doubled,
+                Awaited::Votes => doubled + cx.group(group).ranking.signal.vote_trip,
                 // The answers show whether the queue moves, which puts the deadline off.
                 // A crowd that came together must not ask together.
                 Awaited::Turn => {
@@ -161,7 +173,8 @@ impl Patience {
         (self.retries, self.failures) = (0, self.failures + 1);
         self.overruns += u32::from(had_signed);
         let Some(doublings) = self.failures.checked_sub(QUICK_FAILURES) else { return 0 };
-        cx.rng.next_u64() % (cx.grace(group) << doublings.min(8)).min(LONGEST_PAUSE)
+        let pause = cx.rng.next_u64() % (cx.grace(group) << doublings.min(8)).min(LONGEST_PAUSE);
+        ending_by(self.last_try, cx.now.steady, pause)
     }
 
     /// The counter that the next ballot must pass, given the one that f+1 members have named.
