@@ -11,7 +11,9 @@
 Writes that differ were fixed later. A refusal shows a size that the key can't have. The steps behind it go together again, and their batch undoes and refuses each that would grow the key as far.
 `refused_writes_that_differ_share_their_rounds_and_get_the_replies_that_they_would_alone` took 101 rounds before. Each such step costs a copy of its value.
 
-**What is left.** Each refused write that is smaller than all before it takes two rounds. Writes that succeed ahead of the first refused one take a round each.
+Writes that keep getting smaller were [fixed last](shrinking-refused-writes-take-a-round-each.md).
+
+**What is left.** Writes that succeed ahead of the first refused one take a round each.
 
 | Option, judged by reading | Why it lost |
 |---|---|

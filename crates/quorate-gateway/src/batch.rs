@@ -84,10 +84,12 @@ impl Batch {
         self.items.iter().all(|item| matches!(item.action, Action::Apply(KeyAction::Invoke(_))))
     }
 
-    /// Whether it needs no content. The actions behind a blind write do, if a shortage leaves that out.
+    /// Whether it needs no content. The actions behind a blind write do, if a shortage leaves that out, and so
+    /// does a shortage that goes by how far they grow the key.
     pub(crate) fn is_blind(&self) -> bool {
         let relied_on = if self.shortage.is_some() { self.items.len() } else { 1 };
         self.items[..relied_on].iter().all(|item| item.action.is_blind())
+            && !self.shortage.as_ref().is_some_and(|it| it.is_repeated)
     }
 
     /// Whether it may need the pages of a long list.

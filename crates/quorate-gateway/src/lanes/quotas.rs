@@ -44,7 +44,8 @@ impl<S: Store> Lanes<S> {
             return Some(self.last_repeat(first));
         };
         let last = (place == 0).then(|| self.last_repeat(first));
-        let shortage = Arc::new(Shortage { refused, failure: failure.clone() });
+        let is_repeated = self.steps.on_key(first).shortage.is_some();
+        let shortage = Arc::new(Shortage { refused, is_repeated, failure: failure.clone() });
         let shared = self.on_same_key(first).take_while(|(_, it)| it.writes_alone).last();
         self.each((first, shared.map_or(first, |(id, _)| id)), |lanes, id| {
             let step = lanes.steps.on_key_mut(id);

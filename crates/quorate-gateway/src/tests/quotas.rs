@@ -69,9 +69,23 @@ async fn refused_writes_that_differ_share_their_rounds_and_get_the_replies_that_
     }
 }
 
+/// A pipeline that gives `command` a value of each of these lengths.
+fn writes(command: &str, lengths: impl IntoIterator<Item = usize>) -> String {
+    Vec::from_iter(lengths.into_iter().map(|it| format!("{command} {}", "v".repeat(it)))).join("|")
+}
+
 #[apply(both_modes)]
-#[should_panic(expected = "a round for each")]
-async fn known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies() {
-    let writes = Vec::from_iter((0..100).map(|turn| format!("SET k {}", "v".repeat(200 - turn))));
-    assert!(run_when_nearly_full(&[writes.join("|")]).await.1 < 100, "a round for each");
+async fn refused_writes_that_keep_shrinking_share_their_rounds() {
+    for (command, reply) in [("SET k", "+OK|"), ("APPEND k", ":1|"), ("RPUSH k", ":1|")] {
+        let pipeline = writes(command, (101..=200).rev().chain([1, 100]));
+        let (replies, rounds) = run_when_nearly_full(&[pipeline]).await;
+        assert!(rounds < 12, "{command} took {rounds} rounds");
+        assert_eq!(replies, FULL.repeat(100) + reply + FULL);
+    }
+}
+
+#[apply(both_modes)]
+async fn a_write_that_needs_no_room_is_not_refused_with_slightly_larger_ones() {
+    let pipelines = [writes("SET k", [19]), writes("SET k", [30, 29, 19, 28])];
+    assert_eq!(run_when_nearly_full(&pipelines).await.0, format!("+OK|{FULL}{FULL}+OK|{FULL}"));
 }
