@@ -11,7 +11,7 @@ None is known.
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Dramatiq | Its stock script calls `KEYS` once in 1,000 calls after a process has stopped, and a script may not list keys | No test | [The broker that avoids it](../docs/redis-clients.md#job-queues) |
+| Dramatiq | Its stock script calls `KEYS` once in 1,000 calls after a process has stopped, and a script may not list keys | [test_known_issue_dramatiqs_stock_broker_fails_to_tidy_up](../tests/redis-clients/queues.py) | [The broker that avoids it](../docs/redis-clients.md#job-queues) |
 | Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
 | Old restores | After a restore by 0.4.1 or earlier, an erased charter that returns before `namespace reopen` can void unfinished writes. One blocks its key while a member is down, and those of two signers that the charter has forgotten block it with no fault | [known_issue_rival_writes_of_forgotten_signers_block_their_key_after_an_old_restore](../crates/quorate-member/tests/hostile/erased_charters.rs) | [old-restores-rival-writes-block-their-key](bugs/old-restores-rival-writes-block-their-key.md) |
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-member/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-member/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
@@ -27,16 +27,14 @@ None is known.
 | Voided record | If one member alone has a record that a rotation before 0.4.0 voided, and another is out at the upgrade, the rebuild or replacement of that other stalls. Calls on the key and listings fail | [known_issue_a_record_that_an_old_rotation_has_voided_stalls_a_rebuild](../crates/quorate-member/tests/hostile/erased_charters.rs) | Nothing: [voided-record-stalls-a-rebuild](bugs/voided-record-stalls-a-rebuild.md) |
 | Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | [known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_differ](../crates/quorate-member/tests/hostile/restores.rs) | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
-| Void writes | On unmarked copies that pass for a power cut, an unfinished write can block its key once a namespace has had over 8,192 writers | No test | [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
-| Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | No test | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
-| Long pause | After many failed ballots, a call can pause past its deadline, and hold up its client's next call of that key | No test | Nothing: [stalled-seeds](stalled-seeds.md#slow-calls-under-tiny-tables) |
+| Void writes | On unmarked copies that pass for a power cut, an unfinished write can block its key once a namespace has had over 8,192 writers | [known_issue_unmarked_copies_drop_the_credentials_that_their_unfinished_writes_need](../crates/quorate-member/tests/hostile/credentials/restored.rs) | [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
+| Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | [known_issue_puts_starve_a_transaction_whose_busy_keys_hold_over_16_mib](../crates/quorate-engine/tests/transactions/hot_reads.rs) | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
 | Untraced seeds | Of 148,000 new seeds, 35 stalled. Few are traced to the end | No test | No fix: [stalled-seeds](stalled-seeds.md#the-sweep-from-seed-10300000) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-member/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or reboot can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-member/tests/hostile/passes.rs), [known_issue_a_saved_write_needs_a_writer_if_its_voters_heir_loses_its_disk](../crates/quorate-lab/src/sim/directed/switches.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost](../crates/quorate-lab/src/sim/directed.rs) | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
 | Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | [known_issue_calls_that_fill_different_members_queues_wait_for_each_other](../crates/quorate-lab/src/sim/directed/stalls.rs) | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
-| Refused pipelines | In a full namespace, refused writes of one key that get ever smaller take two rounds each, and their connection's later replies wait | [known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
 | Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [known_issue_a_full_member_that_lacks_more_than_its_reserve_holds_does_not_merge](../crates/quorate-member/tests/hostile/space/peers.rs) | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-engine/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
@@ -54,7 +52,7 @@ None is known.
 ## Limits that stay
 
 The manual states each of these. For most, the journal argues that no fix is possible, or that it lies outside the threat model. For the others, such as K26 and K27, a fix would be a new
-mechanism or a feature, and none was built. They are open bugs all the same where they break a promise, and the README lists those.
+mechanism or a feature, and none was built. They are open bugs all the same where they break a promise, and [the known issues](../docs/known-issues.md) list those.
 
 | | Limit | The argument |
 |---|---|---|

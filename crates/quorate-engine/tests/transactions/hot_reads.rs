@@ -246,3 +246,30 @@ fn puts_do_not_starve_a_transaction_whose_idle_keys_are_large() {
     let client = world.client(true, PATIENCE).holding_at_most(32 << 20);
     assert!(set_beside_puts(&mut world, &client, (1, 29)) <= 2);
 }
+
+/// Whether a transaction deletes so many keys of 1 MiB within 40 round trips, if another client puts each in every one.
+fn deletes_large_busy_keys(count: usize) -> bool {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE).holding_at_most(32 << 20);
+    let keys = Vec::from_iter((0..count).map(|key| format!("k{key}")));
+    let clear = |all: &mut [Option<Content>]| all.fill(None);
+    let mut call = client.transact_declared(world.deadline(), declare(&keys.join(" ")), clear);
+    let ended = (0..40).find_map(|_| {
+        let value = world.time.to_le_bytes().repeat(1 << 17);
+        keys.iter().for_each(|key| world.put(key, value.clone()));
+        world.pass(MILLISECOND);
+        (&mut call).now_or_never()
+    });
+    ended.is_some_and(|it| it.is_ok())
+}
+
+#[test]
+fn puts_do_not_starve_a_transaction_whose_busy_keys_hold_under_16_mib() {
+    assert!(deletes_large_busy_keys(15));
+}
+
+#[test]
+#[should_panic(expected = "the puts have starved it")]
+fn known_issue_puts_starve_a_transaction_whose_busy_keys_hold_over_16_mib() {
+    assert!(deletes_large_busy_keys(18), "the puts have starved it");
+}
