@@ -16,7 +16,6 @@ from pathlib import Path
 from typing import Any
 
 import redis
-from dramatiq.brokers.redis import RedisBroker
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
@@ -120,8 +119,9 @@ class Queues(unittest.TestCase):
     def test_known_issue_dramatiqs_stock_broker_fails_to_tidy_up(self) -> None:
         run = str(uuid.uuid4())
         self.jobs.RECORD.zadd(f"{run}:__heartbeats__", {"stopped": 1})
-        stock = RedisBroker(url=self.jobs.URL, namespace=run, maintenance_chance=1_000_000)
-        with self.assertRaisesRegex(redis.ResponseError, "(?i)keys"):
+        options = {"url": self.jobs.URL, "namespace": run, "maintenance_chance": 1_000_000}
+        stock = self.jobs.recipe["RedisBroker"](**options)
+        with self.assertRaisesRegex(redis.ResponseError, "called from script: 'keys'"):
             stock.do_fetch("default", 1)
 
     def test_dramatiq_gives_back_a_dead_workers_job(self) -> None:
