@@ -227,5 +227,13 @@ So it is one more of [the runs that run out of steps](#what-stayed), and neither
 
 ## The sweep from seed 80000000
 
-On 4400d14c no run was unsafe. Of 30,000 seeds four stalled, and none of 8,000 with `--eras` from 81000000. In 80002786 and 80028675 a reader needed a writer, in 80012508 an audit ran out of time, and in 80014059 a merge did not end. None was traced.
+On 4400d14c no run was unsafe. Of 30,000 seeds four stalled, and none of 8,000 with `--eras` from 81000000. In 80002786 and 80028675 a reader needed a writer, in 80012508 an audit ran out of time, and in 80014059 a merge did not end. They were traced later:
+
+| Seed | What the trace shows |
+|---|---|
+| 80028675 | A voter rebooted 0.9 ms after its accept, during a switch and before the third member's accept. Its merge made that accept a copy. It is [the lost vote](bugs/restart-forgets-what-is-final.md#what-stays-open). The check counts that voter since the certificate came after the reboot |
+| 80002786 | A voter rebooted 0.1 s after its accept, while voters' passes were held up, and two servers were then replaced. Two members had stored the write as final, and stored it again as a copy, probably because the operator had declared the liar. A merge under an override does not trust its own final top. Why the check counts that voter is not known |
+| 80014059 | A newcomer calls the liar `unverified` in the hostile namespace, as in 6005654. The three members that stay wait for each other and for it |
+| 80012508 | Members had room for one open write. It was not traced further |
+
 The simulator has no gateways, so no sweep covers [a hot key's plain write with consent](hot-writes.md).
