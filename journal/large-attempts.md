@@ -37,7 +37,7 @@ A turn can still lapse if one key of an attempt is preempted and takes a new bal
 
 ## Slow rounds
 
-**With slow rounds, ordered bulk `SET`s through two gateways can still fail in their first two seconds.** These runs came before the change below. They are 8,192 callers for 6 s, on eight quiet cores with a round trip of 30 ms. They need 5,500 a second to stay within the timeout.
+With slow rounds, ordered bulk `SET`s through two gateways failed in their first two seconds, until [the last changes](#the-first-window). These runs came before any change below. They are 8,192 callers for 6 s, on eight quiet cores with a round trip of 30 ms. They need 5,500 a second to stay within the timeout.
 
 | | `SET`s a second | Errors |
 |---|---|---|
@@ -56,8 +56,8 @@ At one home, waves take about 300 ms and leave 500 ms or more to spare. Three th
 | Cause | What the trace showed | State |
 |---|---|---|
 | Waves did not go home | The roster was complete after 350 ms. But large waves meet at other keys each time, so few had a key that was known to be hot. For 3 s they ran at their origin, and many were recalled after an eighth of the timeout. Those took 430 to 1,500 ms | Fixed. Once a gateway knows of others, a transaction of over 64 keys counts as having a hot one |
-| The window starts small, and unevenly | One connection takes 381 of the first 512 commands. Two others run waves of 8, 8, 24 and 56 for half a second | Open |
-| The move to one home is slow | The waves that began before the roster was read still contend with the home's, and both take 600 to 900 ms. The window takes that for overload and narrows, just when the commands that waited need large waves | Open |
+| The window starts small, and unevenly | One connection takes 381 of the first 512 commands. Two others run waves of 8, 8, 24 and 56 for half a second | [Fixed](#the-first-window) |
+| The move to one home is slow | The waves that began before the roster was read still contend with the home's, and both take 600 to 900 ms. The window takes that for overload and narrows, just when the commands that waited need large waves | The window now has the room to narrow |
 
 ### What each change gave
 
@@ -79,6 +79,36 @@ With no added delay, the kept change served 27,900 and 21,100 `SET`s a second, a
 
 Each large transaction makes its leader hot. So a gateway that has met a rival uses the home for as long as it keeps sending large ones, even if the rival has gone.
 
-`large_transactions_go_home_at_once_although_none_of_their_keys_is_hot` failed before the change. What is left depends on real timing, and has no test.
+`large_transactions_go_home_at_once_although_none_of_their_keys_is_hot` failed before the change.
 
-The next trial should keep the window from narrowing for a wave that waited for keys, and let an ordered connection's first waves take all that waits.
+## The first window
+
+The home serves about 12,000 of these `SET`s a second at 30 ms, so 8,192 callers take 680 ms of their 1,500. The move to one home takes 300 to 600 more. That leaves no time for a window that starts at 512 commands and doubles with each round.
+
+Each trial started two new gateways in front of one cluster, and logged each wave's *slack*, which is the time that its oldest command had left at its end. That tells a near miss from a safe run, where a count of errors needs dozens of runs.
+The builds had no LTO, and ran on eight quiet cores of a busy machine. The stores were in memory.
+
+| First limit, in commands | Other changes | Runs that failed | Least slack of each other run, in ms |
+|---|---|---|---|
+| 512 | None | 2 of 6 | 27, 38, 42, 232 |
+| 512 | An equal share* | 2 of 3 | 45 |
+| 1,024 | All below | 1 of 3 | 68, 269 |
+| 2,048 | All below | 2 of 6 | 185, 310, 311, 362 |
+| 2,048 | All below, and the window narrows only after 840 ms | 1 of 3 | 474, 559 |
+| 4,096 | An equal share, and waves of 1 MiB | 1 of 3 | 199, 295 |
+| **4,096** | **All below** | **0 of 19** | 121 to 722, with a median of 470 |
+
+Those marked *, and three of the first row, had dead gateways in their roster. Most runs of the rows with all changes also let the client admit two or four times as many keys at first. The five of the last row that did not had 206 to 604 ms, so that was not kept.
+
+| Change | Why |
+|---|---|
+| With ordered pipelines, the limit on load starts at 4,096 commands | The first round is slow, since the gateways contend. The limit then narrows by half of that round's load, and still has room for all that waits |
+| A wave gets its equal share of the limit even while others hold more, up to twice the limit in all | The last connections ran waves of 8, and each took as long as one of 400 |
+| A connection's first waves have at most 768 commands and 256 KiB. Quick ones raise that to 2,048 and 1 MiB, and a home takes 1 MiB | The first keeps the wider window from sending one pipeline's 2,000 writes to a slow cluster at once. The second lets a wave take all that waits, and makes a wave of reads as large where the gateway has rivals |
+| A home does not count large transactions as slow writes. One that has a hot key [crosses](homes.md#shares) | **Nobody had suspected this.** Waves wait for each other's keys, so most took a quarter of the timeout. The home, at about 60% of a core, took that for a lack of CPU and left a quarter of its keys to the other gateway. The two then contended again, and a run failed a second after a good start |
+
+Having every large transaction cross would be simpler. But an import of new keys beside live traffic would then keep a full home from ever leaving keys.
+
+**What it costs.** A new gateway now assumes that the cluster does 2,700 ordered writes a second, if six or more connections begin long bursts at once. It assumed 340. After one slow round it has learned better. A pipeline of over 4,096 commands still starts with 16.
+
+[The bug](bugs/ordered-load-fails-as-it-begins.md) lists the tests.

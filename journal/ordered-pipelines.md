@@ -28,7 +28,7 @@ An ordered connection is [one lane](one-ring.md), and `lanes/waves.rs` chooses e
 | One command, or commands on one key | The lanes run them as before |
 | Reads | One snapshot |
 | Reads and one write | The earlier reads, the write and the later reads go in turn |
-| Anything else | One transaction, of up to 2,048 keys, 256 KiB of arguments and 128 scripts |
+| Anything else | One transaction, of up to 2,048 keys, 128 scripts and 256 KiB of arguments, or [1 MiB after quick waves](large-attempts.md#the-first-window) |
 | `SETTLE`, `WATCH`, a watched `EXEC`, a listing, or a script that is new, slow or has used undeclared keys | It goes alone |
 
 After a wave, the next waits up to 1 ms for as many commands as were answered. A caller that does not pipeline has always sent that many, so it never waits.

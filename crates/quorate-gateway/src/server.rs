@@ -44,6 +44,7 @@ use crate::reload::{Files, load_config, read_access};
 use crate::restart::Handover;
 use crate::security::{OwnUser, Security, Tls};
 use crate::threads::{self, Threads};
+use crate::window::InFlight;
 use crate::{Args, Listen};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
@@ -130,7 +131,7 @@ async fn serve(
         timeout: limit,
         users: security.users,
         is_ordered: !args.unordered_pipelines,
-        in_flight: Arc::default(),
+        in_flight: InFlight::new(!args.unordered_pipelines).into(),
         arrivals: arrivals.context("can't watch for closes")?,
         scripts: Arc::default(),
         strangers: Strangers::default(),

@@ -25,8 +25,8 @@ use crate::unsettled::Unsettled;
 
 /// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
 const MAX_BYTES: usize = 4 << 20;
-/// The most keys and [payload](Transaction::payload) of one that is merged. It can then go to a home.
-const MAX_MERGED: (usize, usize) = (2048, MAX_TRANSACTION_BYTES);
+/// The most keys of one that is merged.
+const MAX_MERGED: usize = 2048;
 /// Roughly what a command and a key take on the way there, besides their arguments and names.
 const FRAMING: usize = 40;
 /// How much the keys of a transaction may hold, and those of one command, such as a `DEL` of large values.
@@ -63,6 +63,8 @@ pub(crate) struct Transaction {
     carried: Vec<(usize, Action, Option<Reach>)>,
     bytes: usize,
     payload: usize,
+    /// The payload up to which it absorbs others.
+    most_payload: usize,
     /// The addresses of the scripts that `bytes` counts.
     scripts: HashSet<usize>,
     reading: Option<Reading>,
@@ -127,8 +129,8 @@ impl Transaction {
     }
 
     /// An empty one that is to [absorb](Self::absorb) others, and give all their commands' replies in one array.
-    pub(crate) fn for_merging(must_resolve: bool) -> Self {
-        Self { is_merged: true, must_resolve, ..Self::default() }
+    pub(crate) fn for_merging(must_resolve: bool, most_payload: usize) -> Self {
+        Self { is_merged: true, must_resolve, most_payload, ..Self::default() }
     }
 
     /// Adds the commands of `other`, if those can share its outcome and there is room. Returns whether it did.
@@ -168,7 +170,7 @@ impl Transaction {
     }
 
     fn has_room(&self, keys: usize, bytes: usize) -> bool {
-        self.keys.len() + keys <= MAX_MERGED.0 && self.payload + bytes <= MAX_MERGED.1
+        self.keys.len() + keys <= MAX_MERGED && self.payload + bytes <= self.most_payload
     }
 
     /// Has it lock the keys that it only reads, so that they hold still, and it can go to their home.

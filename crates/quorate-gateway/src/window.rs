@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use quorate_client::MAX_VALUE;
+use quorate_client::{MAX_TRANSACTION_BYTES, MAX_VALUE};
 
 use crate::action::Method;
 
@@ -32,7 +32,9 @@ const RENEWAL_COPIES: usize = 16;
 /// How many operations a long pipeline has in flight at first, and at most.
 const WIDTHS: (usize, usize) = (16, CONNECTION_BYTES / LEAST_BYTES);
 const LEAST_LOAD: usize = 32 * load(Method::Update);
-const FIRST_LOAD: usize = 512 * load(Method::Update);
+/// The first limit, if pipelines are unordered and if they are ordered. An ordered connection's commands use up their time
+/// while they wait for its wave, so it can't spare the rounds that would widen a narrow one.
+const FIRST_LOADS: (usize, usize) = (512 * load(Method::Update), 4096 * load(Method::Update));
 const MOST_LOAD: usize = 8192 * load(Method::Update);
 
 /// Roughly what an operation costs the cluster.
@@ -48,6 +50,10 @@ const fn load(method: Method) -> usize {
 const WAVE_LOADS: (usize, usize) = (2 * load(Method::Get), load(Method::Update));
 /// How many commands a wave may have however busy the cluster is.
 const ASSURED_MEMBERS: usize = 8;
+/// How many commands a wave that writes may have however small its connection's width is, and how many bytes.
+const FIRST_WAVE: (usize, usize) = (768, MAX_TRANSACTION_BYTES);
+/// How many of each it may have for each operation of that width.
+const WAVE_A_WIDTH: (usize, usize) = (2, 1 << 10);
 
 /// What a reply counts for besides its value.
 const REPLY_BYTES: usize = 64;
@@ -91,9 +97,10 @@ pub(crate) struct InFlight {
     load_limit: AtomicUsize,
 }
 
-impl Default for InFlight {
-    fn default() -> Self {
-        Self { bytes: Pool::default(), load: Pool::default(), load_limit: FIRST_LOAD.into() }
+impl InFlight {
+    pub(crate) fn new(is_ordered: bool) -> Self {
+        let first = if is_ordered { FIRST_LOADS.1 } else { FIRST_LOADS.0 };
+        Self { bytes: Pool::default(), load: Pool::default(), load_limit: first.into() }
     }
 }
 
@@ -138,7 +145,7 @@ pub(crate) struct Window {
     recent: usize,
     /// What a new connection assumes in place of `recent`. It fades alike.
     assumed: usize,
-    /// For a long pipeline. Each quick operation adds one, and each slow one takes one away.
+    /// It bounds a long pipeline, and any wave. Each quick operation adds one, and each slow one takes one away.
     width: usize,
 }
 
@@ -216,13 +223,23 @@ impl Window {
         let width = if is_long { self.width } else { usize::MAX };
         // A few commands cost about as much together as apart, but thousands of connections must go one by one.
         let InFlight { load, load_limit, .. } = &*self.shared;
-        let is_swamped = load.total.load(Relaxed) > 2 * load_limit.load(Relaxed);
-        let (least, free) =
-            (if is_swamped { 1 } else { ASSURED_MEMBERS }, self.limits.1.saturating_sub(self.load));
+        let limit = load_limit.load(Relaxed);
+        let is_swamped = load.total.load(Relaxed) > 2 * limit;
+        // A small wave takes nearly as long as a large one, so it does not wait for the others to give its share back.
+        let share = limit / (load.sharers.load(Relaxed) + usize::from(self.parts.1 == 0));
+        let (least, share) = if is_swamped { (1, 0) } else { (ASSURED_MEMBERS, share) };
+        let free = self.limits.1.max(share).saturating_sub(self.load);
         let [to_read, to_write] =
             [WAVE_LOADS.0, WAVE_LOADS.1].map(|load| (free / load).clamp(least, width));
+        let to_write = to_write.min((self.width * WAVE_A_WIDTH.0).max(FIRST_WAVE.0));
         let values = values.min((home / (self.recent + self.recent / 4 + REPLY_BYTES)).max(1));
         Room { to_read, to_write, values, keys: bytes / self.recent.max(1) }
+    }
+
+    /// How many bytes of arguments a wave may have. Each is sent to every server up to three times, so it takes more
+    /// than the least only as far as recent operations were quick.
+    pub(crate) fn wave_payload(&self) -> usize {
+        (self.width * WAVE_A_WIDTH.1).clamp(FIRST_WAVE.1, MAX_VALUE)
     }
 
     /// An operation that was given up has no `duration`.

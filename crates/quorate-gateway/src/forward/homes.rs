@@ -51,7 +51,7 @@ const LARGE: usize = 64;
 /// turns at them.
 const CROSSED: u32 = 8;
 /// A transaction *crosses* if a key that has lately been used so often last went by another leader, and so perhaps to
-/// another home.
+/// another home. So does a [large](LARGE) one that has any hot key, since its keys are few enough to recur.
 const OFTEN: u16 = 8;
 /// For how long it then does.
 const TIED_FOR: Duration = Duration::from_secs(5);
@@ -170,12 +170,14 @@ impl State {
             is_hot = true;
             crosses |= key.leader.replace(leader).is_some_and(|it| it != leader) && uses >= OFTEN;
         }
+        let is_large = ids.len() > LARGE;
+        crosses |= is_large && is_hot;
         self.recent = self.recent << 1 | u64::from(is_hot);
         self.crossed = self.crossed << 1 | u64::from(crosses);
         if self.crossed.count_ones() >= CROSSED {
             self.crossed_until = Some(now + TIED_FOR);
         }
-        is_hot |= ids.len() > LARGE;
+        is_hot |= is_large;
         let goes = is_hot || self.recent.count_ones() >= FOLLOWED;
         goes.then_some((Leader { id: leader, is_transacted: true }, is_hot))
     }
@@ -242,9 +244,12 @@ impl Homes {
         Some(Route { key, hot: Some(hot), link: link?, place: None })
     }
 
-    /// Notes how long it has taken over another gateway's write.
-    pub(super) fn time_write(&self, took: Duration) {
-        self.state().sharer.note_write(took > self.settings.timeout / 4);
+    /// Notes how long it has taken over another gateway's write of so many `keys`. Large ones wait for each other's
+    /// keys, so their time says nothing of its thread.
+    pub(super) fn time_write(&self, keys: usize, took: Duration) {
+        if keys <= LARGE {
+            self.state().sharer.note_write(took > self.settings.timeout / 4);
+        }
     }
 
     /// Has the hot keys go to other gateways from now on.

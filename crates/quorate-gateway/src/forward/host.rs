@@ -75,9 +75,10 @@ impl Host {
             return Finish::Failed(Error::from(Cause::Overloaded).into());
         }
         let guest = Guest::new(number, caller, questions);
-        let began = Instant::now();
+        let (keys, began) =
+            (if let Work::Transact(it) = &work { it.keys() } else { 1 }, Instant::now());
         let ended = self.write(work, Judge::Guest(guest.clone()), deadline).await;
-        self.homes.time_write(began.elapsed());
+        self.homes.time_write(keys, began.elapsed());
         match ended {
             _ if guest.has_written() => Finish::Committed,
             Err(failure) if failure.outcome_unknown => Finish::Unknown,

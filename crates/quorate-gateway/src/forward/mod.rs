@@ -56,8 +56,8 @@ use crate::transaction::Packed;
 
 /// Links are part of the [wire](quorate_protocol::wire::VERSION), and have its version.
 const PROTOCOL: &str = "quorate/7/forward";
-/// A write runs at its origin if its request or its replies have more bytes than this.
-const MAX_FORWARDED: usize = 256 << 10;
+/// A write runs at its origin if its request or its replies have more bytes than this. The largest wave just fits.
+const MAX_FORWARDED: usize = quorate_client::MAX_VALUE;
 
 /// What both ends of a link need.
 #[derive(Clone)]

@@ -144,7 +144,10 @@ impl<S: Store> Lanes<S> {
     pub(super) fn run_wave(&mut self, members: Vec<StepId>, start: Start) -> Option<usize> {
         let (mut wave, mut tally) = (Wave { members, size: Size::default() }, Tally::default());
         let first = wave.members[0];
-        let mut transaction = Transaction::for_merging(self.steps[first].slot.must_resolve);
+        let mut transaction = Transaction::for_merging(
+            self.steps[first].slot.must_resolve,
+            self.window.wave_payload(),
+        );
         let count =
             wave.members.iter().take_while(|id| self.absorb(**id, &mut transaction)).count();
         if count < 2 {

@@ -95,6 +95,7 @@ use crate::store::{Operation, Queue, Store};
 use crate::transact::latest;
 use crate::transaction::Halt;
 use crate::users::Users;
+use crate::window::InFlight;
 
 thread_local! {
     /// The mode of the gateways that this thread's test makes.
@@ -461,7 +462,7 @@ impl Gateway {
             timeout: DEFAULT_TIMEOUT,
             users: Users::sole(None),
             is_ordered: IS_ORDERED.get(),
-            in_flight: Arc::default(),
+            in_flight: InFlight::new(IS_ORDERED.get()).into(),
             arrivals: arrivals(DEFAULT_TIMEOUT, 0),
             scripts: Arc::default(),
             strangers: Default::default(),

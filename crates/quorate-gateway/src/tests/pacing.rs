@@ -1,5 +1,8 @@
 //! A pipeline is paced by the values that it reads, whatever it shows of them.
 
+use futures_util::future::join_all;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
 use super::{Fate, Gateway, apply, each};
 use crate::action::Value;
 
@@ -98,13 +101,15 @@ async fn a_slow_write_that_succeeds_fails_none_that_wait_behind_it() {
 async fn many_pipelines_merge_fewer_calls_while_those_are_slow() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(600));
-    let mut peers = Vec::from_iter((0..16).map(|_| gateway.connect()));
+    // The window of ordered pipelines begins so many times wider.
+    let scale = if crate::tests::IS_ORDERED.get() { 8 } else { 1 };
+    let mut peers = Vec::from_iter((0..16 * scale).map(|_| gateway.connect()));
     for (shop, peer) in peers.iter_mut().enumerate() {
         peer.send(String::from_iter((0..250).map(|it| format!("MSET {shop} 1 {shop}/{it} 1\n"))))
             .await;
     }
     tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
-    let saved = gateway.state().values.len();
+    let saved = gateway.state().values.len() / scale;
     assert!((256..2000).contains(&saved), "two rounds have saved {saved} of 4,000");
 }
 
@@ -133,4 +138,56 @@ async fn a_slow_mend_in_a_long_pipeline_answers_all_its_riders() {
     let mut peer = gateway.connect();
     peer.send(each("MGET a", 3000)).await;
     assert_eq!(peer.first_lines(9000).await, ["*2", "$-1", "$-1"].repeat(3000));
+}
+
+/// A wave takes its rounds whatever its size, and the first ones also wait for another gateway's.
+#[tokio::test(start_paused = true)]
+async fn thousands_of_callers_that_begin_at_once_on_distant_servers_are_all_served() {
+    for first in [300, 600, 900] {
+        let gateway = &Gateway::new();
+        gateway.script([Fate::Needs(first); 4]);
+        gateway.state().usual_fate = Some(Fate::Needs(450));
+        let callers = (0..4).map(async |connection| {
+            let set = |number| format!("SET {connection}/{number} {}\n", "v".repeat(300));
+            let (reader, mut writer) = tokio::io::split(gateway.connect().stream);
+            let mut replies = BufReader::new(reader).lines();
+            writer.write_all(String::from_iter((0..1024).map(set)).as_bytes()).await.unwrap();
+            for number in 1024..8192 {
+                let reply = replies.next_line().await.unwrap().unwrap();
+                assert_eq!(reply, "+OK", "after first waves of {first} ms");
+                writer.write_all(set(number).as_bytes()).await.unwrap();
+            }
+        });
+        join_all(callers).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connections_waves_grow_only_while_they_are_quick() {
+    for (length, round, keys) in [(1, 600, 768), (1000, 600, 256), (1, 10, 2048), (1000, 10, 1024)]
+    {
+        let gateway = Gateway::new();
+        gateway.state().usual_fate = Some(Fate::After(round));
+        let mut peer = gateway.connect();
+        for _ in 0..3 {
+            peer.send(each("SET", 2500).replace('\n', &format!(" {}\n", "v".repeat(length)))).await;
+            assert_eq!(peer.first_lines(2500).await, ["+OK"; 2500]);
+        }
+        let most = gateway.state().most_keys;
+        assert!((keys * 7 / 8..=keys).contains(&most), "{most} of {length} bytes in {round} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wave_has_an_equal_share_of_the_window_although_others_came_first() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(300));
+    let mut peers = [(); 8].map(|()| gateway.connect());
+    for peer in &mut peers {
+        let before = gateway.state().load;
+        peer.send(each("INCR", 1000)).await;
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        let wave = gateway.state().load - before;
+        assert!(wave >= 500, "{wave} commands beside {before}");
+    }
 }

@@ -274,6 +274,27 @@ async fn a_busy_home_gets_its_share_of_the_hot_keys_and_of_their_followers_unles
     assert!(names[..100].windows(2).cycle().take(1000).filter(stays).count() > 950);
 }
 
+/// Two homes would take turns at their keys, which differ each time.
+#[tokio::test]
+async fn a_busy_home_keeps_large_transactions_only_if_their_keys_recur() {
+    let (mut scene, _kept) = Scene::new().await;
+    let ((received, _reply), mut first) = (scene.write(), scene.home().await);
+    let (number, _) = first.job().await;
+    let route = |names: &[Bytes]| scene.homes.route(names.iter(), Kind::Transaction);
+    let busy = route(&["k".into()]).unwrap().link;
+    write_frame(&mut first.0.output, &Response::Share(Share { part: 64, kept: None }));
+    assert!(first.ask(number, 1, (received, Vec::new()), Reply::OK).await);
+
+    let names = Vec::from_iter((0..40_000).map(|key| Bytes::from(key.to_string())));
+    let stays = |names: &&[Bytes]| route(names).is_some_and(|it| Arc::ptr_eq(&it.link, &busy));
+    assert!(names[..20_000].chunks(100).filter(stays).count() < 100);
+    for name in names[20_000..].iter().step_by(400) {
+        let id = scene.homes.settings.client().id(name);
+        scene.homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
+    }
+    assert!(names[20_000..].chunks(100).filter(stays).count() > 160);
+}
+
 #[tokio::test]
 async fn a_write_that_its_home_does_not_know_runs_at_its_origin_and_the_link_stays() {
     let (mut scene, _kept) = Scene::new().await;
