@@ -231,7 +231,8 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=2000, help="keys a second")
     args = parser.parse_args()
     binaries = args.binaries.resolve()
-    options = f"--faults 3 --liars 3 --attack {args.attack}"
+    # An ordered pipeline is a transaction, whose status record would stay and spoil the exact counts.
+    options = f"--faults 3 --liars 3 --attack {args.attack} --unordered-pipelines"
     options += f" --replica-tuning grace_seconds={args.grace}"
     with (
         directory(binaries, args.dir) as root,
