@@ -142,7 +142,8 @@ def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> No
 
 
 def check_stranded(binaries: Path, place: Path, settle: str) -> list[str]:
-    options = ["--faults", "1", "--liars", "0", "--gateways", "1"]
+    # An ordered pipeline is one transaction, which would strand no increment.
+    options = ["--faults", "1", "--liars", "0", "--gateways", "1", "--unordered-pipelines"]
     with directory(binaries, place) as root, running(binaries, root, *options) as cluster:
         client = Client(cluster, 0, "stranded", 0)
         for keys in client.blocks[:STRANDED_BLOCKS]:
