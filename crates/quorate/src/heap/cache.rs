@@ -11,10 +11,12 @@ use std::ptr::{self, null_mut};
 
 use libmimalloc_sys::{mi_free, mi_malloc};
 use mimalloc::MiMalloc;
+use quorate_protocol::prefetch::prefetch;
 
-/// The longest block that is cached, and the alignment that every block of mimalloc has.
+/// The longest block that is cached, and the alignment that mimalloc gives a block of any class. Lua and hash tables
+/// ask for that much.
 const LONGEST: usize = 32 << 10;
-const ALIGNMENT: usize = size_of::<usize>();
+const ALIGNMENT: usize = 16;
 /// A thread keeps this many bytes of each class, and so 1.3 MB at most.
 const CLASS_BYTES: usize = LONGEST;
 const CLASSES: usize = Class::of_size(LONGEST).number + 1;
@@ -53,7 +55,11 @@ impl Stack {
     fn pop(&self) -> Option<*mut u8> {
         let block = Some(self.top.get()).filter(|top| !top.is_null())?;
         // SAFETY: `push` wrote this address, and nobody else has the block.
-        self.top.set(unsafe { block.cast::<*mut u8>().read() });
+        let next = unsafe { block.cast::<*mut u8>().read() };
+        self.top.set(next);
+        // A batch frees its blocks together, long before the next batch takes them.
+        // SAFETY: It is null, or a free block that begins with an address.
+        unsafe { next.as_ref() }.into_iter().for_each(prefetch);
         Some(block)
     }
 
