@@ -258,9 +258,10 @@ impl Function {
     fn apply(&mut self, ran: Ran, Keys { contents, annotations, marks, histories }: Keys) -> Ran {
         let Ran::Done(reply, written) = ran else { return ran };
         let transaction = &self.transaction;
-        if written.keys().any(|&place| !self.keys[place].may_write) {
-            return Ran::NeedsLocks(written.into_keys().collect());
-        } else if !transaction.is_admitted(written.keys().map(|&place| &annotations[place])) {
+        let places = || written.iter().map(|(place, _)| *place);
+        if places().any(|place| !self.keys[place].may_write) {
+            return Ran::NeedsLocks(places().collect());
+        } else if !transaction.is_admitted(places().map(|place| &annotations[place])) {
             return Ran::refused(SUPERSEDED);
         } else if !(self.fits)(reply.size()) {
             return Ran::refused(NO_ROOM);
@@ -296,8 +297,9 @@ async fn update(
         let mut function = lock(&function);
         let ran = function.runner.try_now(keys.shown());
         let ran = ran.filter(|ran| {
-            let written = if let Ran::Done(_, written) = ran { written.get(&0) } else { None };
-            function.pager.admits(&function.keys[0].name, written.and_then(|it| it.value.as_ref()))
+            let written = if let Ran::Done(_, written) = ran { written.first() } else { None };
+            let value = written.and_then(|(_, it)| it.value.as_ref());
+            function.pager.admits(&function.keys[0].name, value)
         });
         let ran = ran.map(|ran| function.apply(ran, keys));
         *lock(&own) = ran;

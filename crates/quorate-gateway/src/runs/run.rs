@@ -56,7 +56,7 @@ pub(super) struct Written {
 #[derive(Clone)]
 pub(super) enum Ran {
     /// This counts, if the keys are still as the run was shown them.
-    Done(Arc<Reply>, BTreeMap<usize, Written>),
+    Done(Arc<Reply>, Vec<(usize, Written)>),
     /// It must run again, with these keys. It has the run's time if their names may depend on that.
     NeedsKeys(Vec<Declared>, Option<Aim>),
     /// It writes the keys at these places, which were only read.
