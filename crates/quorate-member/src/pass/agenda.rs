@@ -83,6 +83,10 @@ impl Agenda {
         !self.fresh.is_empty()
     }
 
+    pub(super) fn fresh_len(&self) -> usize {
+        self.fresh.len()
+    }
+
     /// Whether the key has been added, and no lookup of it has ended since.
     pub(super) fn is_untried(&self, id: &Id) -> bool {
         self.items.get(id).is_some_and(|it| it.tries == 0)

@@ -60,7 +60,10 @@ impl Pass {
 
     /// Feeds a comparison's next keys to the agenda, once that has room. Returns when it has more.
     pub(in crate::pass) fn scan(&mut self, cx: Context) -> Result<Micros, Damaged> {
-        let has_room = !self.agenda.has_fresh() && self.unchecked.len() < cx.view.settings.hints;
+        let (unchecked, fresh) = (self.unchecked.len(), self.agenda.fresh_len());
+        // A liar can list for ever. So a voter may have as many keys of its own waiting as its peers have.
+        let is_owed = !self.books.is_merging() && 2 * unchecked < fresh;
+        let has_room = (fresh == 0 || is_owed) && unchecked < cx.view.settings.hints;
         if !has_room || !self.comparison.can_scan(&self.books) {
             return Ok(Micros::MAX);
         }

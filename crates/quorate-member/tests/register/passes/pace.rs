@@ -36,6 +36,29 @@ fn comparing() -> Bench {
     bench
 }
 
+/// Its lookups are slower than the rest that a vain key costs its peer, and that peer keeps beginning new sessions.
+#[test]
+fn a_liar_that_lists_faster_than_a_voter_looks_up_does_not_starve_its_comparison() {
+    let mut bench = Bench::with(0, Settings { page: 1, ..quick() });
+    let held = batch((0..4).map(|it| write(numbered(it), 5, &[], b"v")));
+    (0..4).for_each(|at| bench.member.disk.store(Held::Batched(held.clone(), at), Final));
+    bench.each(PEERS, |peer| peer.hold(&held, Final));
+    bench.peer(3).hold(&batch((4..104).map(|it| write(numbered(it), 5, &[], b"v"))), Final);
+    bench.each([3], |it| (it.answers_absent, it.ends_listings, it.repeats) = (true, false, true));
+    let ledger = Ledger::of_unproven_tops(Condition::Voting, ballot(6));
+    bench.member.disk.ledgers.insert(NAMESPACE, (ledger, Default::default()));
+    bench.start(None);
+    bench.seal(PEERS, 6);
+    for turn in 1..1000 {
+        bench.now += 20 * MILLISECOND;
+        bench.step();
+        if turn % 20 == 0 {
+            bench.reconnect(3);
+        }
+    }
+    assert_eq!(bench.watermark(), ballot(6));
+}
+
 /// The time that repair takes of each turn, until the comparison has ended. Turns are `gap` apart.
 fn turns(has_clients: bool, gap: Micros) -> Vec<Micros> {
     let (mut bench, mut turns) = (comparing(), Vec::new());
