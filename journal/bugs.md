@@ -3,6 +3,8 @@
 This is the current list, for anyone who tests Quorate. Each bug has a file in [bugs](bugs). A letter and a number name a bug that independent testers, all models, found in 0.2.0. Where its
 script still fails, or only a part of it is fixed, it is below. The scripts are [expected to fail](../tests/known-issues/README.md).
 
+[Another entry](known-issues-of-0.5.0.md) sorts their tests by what a fix would take.
+
 ## Lost data, wrong answers and security
 
 None is known.
