@@ -94,3 +94,29 @@ Crates are named without `quorate-`, and stand for their READMEs.
 A script split each old page into sentences and cells, and printed those that occur nowhere in the new pages or references. That left about 5,700 words, which a model read beside the new text.
 Nearly all had been reworded. About a dozen facts had been dropped by mistake, and went back. The changelog was meant to lose its fixes, so only its upgrade steps were compared, by reading.
 The new steps for replacing a server, adding a user and restoring to a point in time were followed once on a local cluster. `tests/manual/run` runs only the `sh` blocks, and so not those.
+
+## A newcomer's try of the rewrite
+
+A model read only the README, docs/, the files in deploy/ and the programs' messages. It deployed ten servers and a gateway, ran both payment recipes and the outbox, added users, replaced a live server and a dead one,
+restored a continuous backup to a point before a bad change, and ran the upgrade loop. The servers were processes on loopback, each with its own mount namespace. `ssh`, `sudo` and `systemctl` were stand-ins, an existing user
+stood for the services' users, and the "new" binary was the same release. So the units' sandboxing and a real upgrade were not tried. Every task succeeded, and no answer was wrong.
+
+| Where the manual fell short | How it showed | The change |
+|---|---|---|
+| The upgrade loop asked only `can-stop` | With a binary that fails to start, it stopped three servers and left a margin of 0 | It waits for `status --strict` after each server, and the same binary then stopped one. The price is that every server must be up |
+| Replacing a server linked to whole steps of the deployment guide | The wait for `status --strict` never ended while the old server was dead. The other step would have overwritten `servers.toml`, which was seen by reading | The page says which commands to run |
+| Listing the restore points lacked `--signer` | It failed with the separate credential that the same page recommends | Both steps have the option |
+| Nothing told of renewing the backup's credential | `backup` refused the old directory, and after the revocation `restore` needed `--allow-revoked` | The page says both |
+| The steps of a restore did not mention the running backup | It went on adding points. In two tries, with 6,000 and 60,000 changed keys, no point lacked keys, so the advice to stop it is a precaution | The steps stop it and start it again |
+| The example users have `-@dangerous` | `CLIENT KILL`, which gateway.md recommends after giving up, got `NOPERM`, as did `INFO` | The page says how to allow them, and gives a deployed gateway's commands |
+| "Sound" was not defined | Two pages and the refusals of `can-stop` use it | monitoring.md defines it |
+| A new cluster's first `status` shows `unproven`, and suggests `declare` | The manual knew that state only after a reboot | The guide says to wait. The message is unchanged |
+
+The model could judge most of the known issues. It could not tell whether it would meet those about half-closed callers and transactions that are "far behind", 500,000 unfinished writes, an "erased" revocation, or a horizon's lost proof.
+One entry said to use `declare` on the server that `status` names, which could mean the waiting server or the liar. That entry is reworded.
+
+In a fresh clone of 7e6ee79f the README's build and demo passed. So did the demo after `cargo install --locked --git` of `quorate` and `quorate-lab`. The archive has no `quorate-lab`, so it can't run the demo by itself.
+Its `quorate` ran the README's other examples, and passed the demo with the clone's `quorate-lab` beside it.
+
+The same model then compared promises.md and threat-model.md with their text at 4ffba7d4. No promise had changed. The summary of audits had come to claim too much: it bound every voter, and not only those in a certificate,
+and it called any false statement a proof, although a false `KEPT` proves nothing. It had also lost the exception that reads are not signed. All three are restored.
