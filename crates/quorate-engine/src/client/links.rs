@@ -19,7 +19,7 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::{Bounds, Ceiling};
 use quorate_protocol::incarnation::{Incarnation, Incarnations, Standing};
-use quorate_protocol::map::{GroupId, Map, NodeId, Phase, SlotSet, slot};
+use quorate_protocol::map::{Epoch, GroupId, Map, NodeId, Phase, SlotSet, slot};
 use quorate_protocol::offence::Offence;
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::endorse::stated_grace;
@@ -50,6 +50,8 @@ pub(crate) struct Link {
     /// After a reboot it would refuse the write, which is under its ceiling. But a restore sets the ceiling back
     /// and erases the promises, so the write could replace one that has been saved since.
     pub(crate) first_ballot: Ballot,
+    /// The last switch in which the client has passed its minimum ballot.
+    pub(crate) passed_in: Epoch,
     /// At least the bytes of its replies that rounds keep. See [`super::policy::retention`].
     pub(crate) retained: usize,
     /// When it last gave a large value that proved true.
@@ -113,6 +115,7 @@ impl Link {
             era: 0,
             life: None,
             first_ballot: Ballot::ZERO,
+            passed_in: 0,
             retained: 0,
             gave_large_at: None,
         }

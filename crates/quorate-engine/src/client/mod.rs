@@ -317,12 +317,15 @@ impl<C: Cipher> Client<C> {
 
     /// Moves to a newer map. Every round starts over in the new epoch.
     fn offer_map(&mut self, node: NodeId, signed: SignedMap) {
+        let last = self.map().clone();
         match self.map().advance(signed) {
             Ok(map) => self.cx.links.install(map),
             Err(MapError::Old(_)) => return,
             Err(_) => return self.cx.caught_lying(node, Offence::ForgedMap),
         }
-        self.restart_rounds();
+        // Keys may have left and come back in the maps between.
+        let is_next = self.map().epoch() == last.epoch() + 1;
+        self.restart_rounds(is_next && self.map().layout == last.layout);
         self.cx.reset_gate();
     }
 }

@@ -253,14 +253,17 @@ impl<C: Cipher> Client<C> {
         self.cx.jobs.next_deadline = self.cx.jobs.next_deadline.max(now + TIMER_GRAIN);
     }
 
-    /// Has every call drop its promises, and take a new ballot.
-    pub(super) fn prepare_again(&mut self) {
+    /// Has every call drop its promises, and take a new ballot unless it `may_keep` its own.
+    pub(super) fn prepare_again(&mut self, may_keep: bool) {
         self.cx.kept.clear();
-        self.rows.iter_mut().for_each(|writes| writes.restart(&mut self.cx));
+        self.rows.iter_mut().for_each(|writes| writes.restart(&mut self.cx, may_keep));
     }
 
     /// Asks every question again, so that no earlier answer counts.
-    pub(super) fn restart_rounds(&mut self) {
+    ///
+    /// If every key `has_same_voters`, columns and batches are only sent again, as after new sessions. Their calls would
+    /// otherwise each go on alone, at many times the cost.
+    pub(super) fn restart_rounds(&mut self, has_same_voters: bool) {
         let mut waiting = Vec::new();
         for queue in self.cx.queues.values_mut() {
             queue.flow.expire(Micros::MAX);
@@ -272,6 +275,10 @@ impl<C: Cipher> Client<C> {
             if has_begun { queue.repeats.push_back(waiting) } else { queue.push(waiting) }
         }
         for request in Vec::from_iter(self.tasks.keys().copied()) {
+            let task = self.tasks.get_mut(&request).filter(|_| has_same_voters);
+            if task.is_some_and(|task| task.ask_again(&self.cx)) {
+                continue;
+            }
             let gets = match self.remove(request) {
                 Some(Phase::Lookup(lookup)) if !lookup.is_of_prepares() => {
                     lookup.into_keys().collect()
@@ -287,6 +294,6 @@ impl<C: Cipher> Client<C> {
                 readers.into_iter().for_each(|job| self.cx.repeat_get(job, id));
             }
         }
-        self.prepare_again();
+        self.prepare_again(has_same_voters);
     }
 }

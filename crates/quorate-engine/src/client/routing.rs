@@ -77,7 +77,10 @@ impl<C: Cipher> Client<C> {
                     self.cx.caught_lying(node, Offence::ForgedRotation);
                 }
             }
-            Reply::Bounds(sets) => session.bounds = ShownBounds(sets),
+            Reply::Bounds(sets) => {
+                session.bounds = ShownBounds(sets);
+                cx.pass_newcomer(node);
+            }
             Reply::Ceiling(ceiling) => session.shown_ceiling = Some(ceiling),
             Reply::Shortage(shortage) => session.shortage = shortage,
             Reply::WantVotes(root) => cx.sent.asked(node, &root, &mut cx.links.outputs),

@@ -49,6 +49,26 @@ fn a_liar_that_preempts_every_ballot_puts_them_only_a_minute_ahead() {
     assert!(lead > 50 * SECOND, "the liar has pushed them only to {lead}");
 }
 
+/// A leap of ten seconds would pass the limit of every transaction that is under way.
+#[test]
+fn calls_that_a_liar_preempts_together_put_the_ballots_no_further_ahead_than_one_does() {
+    let lead_after = |puts| {
+        let mut wired = Wired::new();
+        wired.tamper = Box::new(|member, replies| {
+            replies.iter_mut().filter(|_| member == 3).for_each(|it| preempt(it, 1000 * SECOND));
+        });
+        wired.down.speeds[0] = 0;
+        (0..puts).for_each(|key| wired.submit(key, Operation::put(vec![7])));
+        wired.run(SECOND / 2);
+        wired.down.speeds[0] = usize::MAX;
+        (0..puts).for_each(|key| _ = wired.finish(key).unwrap());
+        wired.perform(puts, Operation::put(vec![7]));
+        held(&wired.group, 1, puts).unwrap().saturating_sub(wired.group.now)
+    };
+    let (alone, together) = (lead_after(1), lead_after(100));
+    assert!(alone > 0 && together < alone + 2 * SECOND, "{alone} and {together}");
+}
+
 /// Rivals that all tried again at once could preempt each other for ever.
 #[test]
 fn a_writer_that_keeps_losing_pauses_between_its_ballots() {

@@ -8,13 +8,13 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::pass;
-use quorate_protocol::map::{Epoch, Map, MapBody, Phase, SignedMap, SlotSet};
+use quorate_protocol::map::{Epoch, Map, MapBody, NodeId, Phase, SignedMap, SlotSet};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Cursor, Reply, Request};
 
 use crate::gains::{beside_another, install};
-use crate::group::{Group, OPERATOR, id, key};
-use crate::passes::{page, put, request, write};
+use crate::group::{Group, OPERATOR, id, key, server};
+use crate::passes::{held, page, put, request, write};
 use crate::wired::Wired;
 use crate::writes::{ballot, is_promise, prepare};
 
@@ -221,5 +221,61 @@ fn few_writes_prepare_until_a_switch_is_over_or_half_a_second_has_passed() {
             wired.ended.values().filter(|it| it.is_ok()).count()
         };
         assert_eq!([100, 100, 400].map(&mut saved_after), [8, if ends { 100 } else { 8 }, 100]);
+    }
+}
+
+/// The map comes while the puts are in their column, or in their batch with the votes of two members.
+#[test]
+fn writes_keep_their_ballots_only_through_the_next_map_with_the_same_voters() {
+    let losses: [fn(usize, &Request) -> bool; 2] = [
+        |member, request| member > 1 && matches!(request, Request::Lookup { .. }),
+        |member, request| member > 1 && matches!(request, Request::Write { .. }),
+    ];
+    for (is_lost, maps) in losses.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let mut wired = Wired::new();
+        wired.perform(100, Operation::put(vec![1]));
+        wired.is_lost = is_lost;
+        (0..100).for_each(|key| wired.submit(key, Operation::put(vec![1])));
+        wired.run(100 * MILLISECOND);
+        assert!(wired.ended.is_empty());
+        for _ in 0..maps {
+            let next = wired.group.map.draft_next();
+            install(&mut wired.group, next);
+        }
+        wired.is_lost = |_, _| false;
+        wired.hear(0, Reply::Map(wired.group.map.signed().clone()));
+        for key in 0..100 {
+            let saved = wired.finish(key).unwrap().certificate.unwrap();
+            assert!(saved.certificate().verify(&wired.group.map).is_ok());
+        }
+        assert_eq!(wired.client.counters().prepares, 1 + 100 * maps);
+    }
+}
+
+/// Member 3 has replaced a fifth server. One member keeps showing a minimum far ahead, and quorums need none of its votes.
+#[test]
+fn a_client_passes_the_minimum_ballot_of_a_newcomer_once() {
+    for (shower, leads) in [(3, SECOND / 2..2 * SECOND), (2, 0..1)] {
+        let mut wired = Wired::new();
+        let mut body = wired.group.map.draft_next();
+        let mut previous = body.layout.clone();
+        previous.groups.insert(0, [0, 1, 2, 4].map(NodeId).into());
+        body.nodes.insert(NodeId(4), server(4));
+        (body.next_node, body.phase) = (5, Phase::Switching { previous, since: body.epoch() });
+        install(&mut wired.group, body);
+        wired.tamper = Box::new(move |member, replies| {
+            for reply in replies.iter_mut().filter(|_| member == shower) {
+                if let Reply::Bounds(sets) = reply {
+                    Arc::make_mut(sets)[0].1.minimum.counter += 1000 * SECOND;
+                }
+            }
+        });
+        for key in 0..10 {
+            wired.perform(key, Operation::put(vec![1]));
+            wired.run(SECOND / 2);
+        }
+        wired.perform(10, Operation::put(vec![1]));
+        let lead = held(&wired.group, 0, 10).unwrap().saturating_sub(wired.group.now);
+        assert!(leads.contains(&lead), "{shower}: {lead}");
     }
 }

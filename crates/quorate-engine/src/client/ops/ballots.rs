@@ -49,6 +49,12 @@ struct ColumnBallot {
     issued: Micros,
 }
 
+/// The ceiling to sign for a counter. It is in whole seconds, so that most clients' are no higher than the first, and
+/// need no commit.
+fn limit_for(counter: Micros) -> Option<Micros> {
+    (counter - counter % SECOND).checked_add(HEADROOM)
+}
+
 impl Ballots {
     pub(crate) fn new(writer: u64) -> Self {
         Self { writer, ..Self::default() }
@@ -89,9 +95,8 @@ impl<C: Cipher> Context<C> {
         let Ballots { writer, last, lead, .. } = self.ballots;
         let needed = lead.max(above.checked_add(1)?.saturating_sub(self.now.wall));
         let counter = self.now.wall.checked_add(needed)?.max(last.checked_add(1)?);
-        // Whole seconds, so that most clients' ceilings are no higher than the first, and need no commit.
+        let limit = limit_for(counter)?;
         // It is renewed early, so that it is on disk before a ballot needs it.
-        let limit = (counter - counter % SECOND).checked_add(HEADROOM)?;
         if self.own_ceiling() < counter + SECOND / 2 {
             self.ballots.ceiling = Some(self.sign_ceiling(limit));
         }
@@ -160,7 +165,10 @@ impl<C: Cipher> Context<C> {
     /// this client has just signed, again and again. A ceiling proves only that a writer came within
     /// [`HEADROOM`] of it. The rest is believed while it is near this clock or that writer's, so that a
     /// member that has restarted, or a faster clock, costs no wait. Otherwise the client's ballots reach it as time passes.
-    pub(crate) fn credible(&mut self, group: GroupId, claimed: Micros) -> Micros {
+    ///
+    /// Its own ceiling counts as it was for the counter that has been `refused`. Each of many calls that fail together
+    /// would otherwise pass the ceiling that the last has just signed.
+    pub(crate) fn credible(&mut self, group: GroupId, claimed: Micros, refused: Micros) -> Micros {
         let sessions = self.group(group).links.iter_mut().filter_map(|link| link.session.as_mut());
         for shown in Vec::from_iter(sessions.filter_map(|session| session.shown_ceiling.take())) {
             if shown.body.counter > self.ballots.proven && self.is_valid_ceiling(&shown) {
@@ -168,7 +176,8 @@ impl<C: Cipher> Context<C> {
                 self.ballots.proven_clock = self.ballots.proven_clock.max(shown.body.clock);
             }
         }
-        let ceiling = self.ballots.proven.max(self.own_ceiling());
+        let own = self.own_ceiling().min(limit_for(refused).unwrap_or(Micros::MAX));
+        let ceiling = self.ballots.proven.max(own);
         let near_writer = self.ballots.proven_clock.saturating_add(HEADROOM);
         let near = self.now.wall.saturating_add(UNPROVEN_LEAD).max(near_writer).min(ceiling);
         claimed.min(ceiling.saturating_sub(HEADROOM).max(near))

@@ -15,6 +15,7 @@ use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::batch;
 use quorate_protocol::formats::votes::{AcceptedTree, Bitmap};
 use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::map::Map;
 use quorate_protocol::merkle::Tree;
 use quorate_protocol::record::Fingerprint;
 use quorate_protocol::register::{Choice, VoteCount};
@@ -152,6 +153,11 @@ impl Batch {
     ) {
         let ballot = self.sent.writes[index].1.header.ballot;
         cx.jobs.tell(self.jobs[index], News::Voted { place, ballot, tail });
+    }
+
+    /// From now on only the votes of this map's epoch count.
+    pub(crate) fn count_by(&mut self, map: &Map) {
+        (self.count, self.quorate_at) = (VoteCount::new(map.clone(), self.tree.clone()), None);
     }
 
     pub(crate) fn forget(&mut self, place: usize) {

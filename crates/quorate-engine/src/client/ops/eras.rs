@@ -59,9 +59,9 @@ impl<C: Cipher> Client<C> {
         }
         if cx.eras.last_recovery() != before.last_recovery() {
             cx.links.forget_incarnations();
-            self.restart_rounds();
+            self.restart_rounds(false);
         } else if is_new_era {
-            self.prepare_again();
+            self.prepare_again(false);
         }
         true
     }

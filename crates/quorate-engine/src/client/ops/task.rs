@@ -55,6 +55,18 @@ impl Task {
         self.round.sync(cx).into_iter().for_each(|place| self.forget(place));
     }
 
+    /// Has a round of writes begin again in a new epoch, as if nobody had been asked. Returns whether it is one.
+    pub(crate) fn ask_again(&mut self, cx: &Context<impl Cipher>) -> bool {
+        match &mut self.phase {
+            Phase::Batch(batch) => batch.count_by(&cx.links.map),
+            Phase::Lookup(lookup) if lookup.is_of_prepares() => {}
+            _ => return false,
+        }
+        self.round.members.fill(Default::default());
+        (0..self.round.members.len()).for_each(|place| self.forget(place));
+        true
+    }
+
     /// A member has refused a request. What it has shown to a get still counts.
     pub(crate) fn refused(&mut self, cx: &mut Context<impl Cipher>, place: usize, why: Refusal) {
         cx.link(self.round.group, place).score.was_no_help();

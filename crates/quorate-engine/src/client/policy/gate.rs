@@ -10,7 +10,7 @@ use super::dispatch::Waiting;
 use crate::client::Cipher;
 use crate::client::context::Context;
 use crate::client::links::Link;
-use quorate_protocol::map::{GroupId, Phase};
+use quorate_protocol::map::{GroupId, NodeId, Phase};
 use quorate_protocol::time::{Micros, SECOND};
 
 /// How many calls of each group go ahead.
@@ -49,6 +49,22 @@ impl<C: Cipher> Context<C> {
         self.open_gate();
         let is_switch = matches!(self.links.map.phase, Phase::Switching { .. });
         self.gate.until = is_switch.then_some(self.now.steady + LONGEST_HOLD);
+    }
+
+    /// Passes the minimum ballot that a newcomer shows, once in a switch. While a quorum did without it, its refusals
+    /// would go unheeded, and every call would stall as soon as liars made that need it.
+    pub(crate) fn pass_newcomer(&mut self, node: NodeId) {
+        let (map, next) = (self.links.map.clone(), self.last_ballot());
+        let Phase::Switching { previous, .. } = &map.phase else { return };
+        let is_wanted = previous.group_with(node).is_none() && self.may_write();
+        let Some((group, _, link)) = self.links.find(node).filter(|_| is_wanted) else { return };
+        let shown = link.session.iter().flat_map(|it| it.bounds.0.iter().map(|it| it.1.minimum));
+        if let Some(minimum) = shown.max().filter(|it| link.counts() && *it > next)
+            && std::mem::replace(&mut link.passed_in, map.epoch()) < map.epoch()
+        {
+            let above = self.credible(group, self.counter_of(minimum), next.counter);
+            self.ballot(above);
+        }
     }
 
     /// All groups go on together, since the ballot that one needs may be above the others' ceilings.

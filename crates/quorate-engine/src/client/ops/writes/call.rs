@@ -501,8 +501,13 @@ impl Call {
         }
     }
 
-    /// Drops every answer and prepares again, for a new map or era.
-    pub(super) fn restart(&mut self, cx: &mut Context<impl Cipher>) {
+    /// Drops every answer and prepares again, for a new map or era. One that has left its answers to its column or its
+    /// batch need not, if it `may_keep_ballot`.
+    pub(super) fn restart(&mut self, cx: &mut Context<impl Cipher>, may_keep_ballot: bool) {
+        let is_shared = self.column.is_some() || self.proposer.is_accepting();
+        if may_keep_ballot && is_shared && self.alone.is_none() {
+            return self.dissent = None;
+        }
         self.give_up_write(cx);
         // Its proposer has asked for a ballot, and will not ask again.
         if self.alone.as_ref().is_some_and(|alone| alone.pause.is_some()) {
@@ -604,8 +609,8 @@ impl Call {
 
     fn prepare_alone(&mut self, cx: &mut Context<impl Cipher>, next: (Micros, bool)) {
         let Self { group, sent_bytes, is_urgent, above, turn, .. } = *self;
-        let alone = self.alone(cx);
-        let above = alone.patience.next_above(cx, group, next).max(cx.counter_of(above));
+        let (refused, alone) = (self.ballot().counter, self.alone(cx));
+        let above = alone.patience.next_above(cx, group, next, refused).max(cx.counter_of(above));
         let least = turn.unwrap_or(0).try_into().unwrap_or(u32::MAX);
         let turn = alone.patience.turn(cx, group, sent_bytes).max(least);
         alone.patience.asked();

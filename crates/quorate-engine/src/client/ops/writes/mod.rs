@@ -242,8 +242,8 @@ impl Writes {
     }
 
     /// Drops its promises, for a new map or era.
-    pub(crate) fn restart(&mut self, cx: &mut Context<impl Cipher>) {
-        self.call().into_iter().for_each(|call| call.restart(cx));
+    pub(crate) fn restart(&mut self, cx: &mut Context<impl Cipher>, may_keep_ballot: bool) {
+        self.call().into_iter().for_each(|call| call.restart(cx, may_keep_ballot));
         self.stir(cx);
     }
 

@@ -177,15 +177,16 @@ impl Patience {
         ending_by(self.last_try, cx.now.steady, pause)
     }
 
-    /// The counter that the next ballot must pass, given the one that f+1 members have named.
+    /// The counter that the next ballot must pass, given the one that f+1 members have named, and the last ballot's.
     pub(super) fn next_above(
         &mut self,
         cx: &mut Context<impl Cipher>,
         group: GroupId,
         (believed, passes_ceiling): (Micros, bool),
+        refused: Micros,
     ) -> Micros {
         let claimed = std::mem::take(&mut self.claimed);
-        let credible = if passes_ceiling { cx.credible(group, claimed) } else { 0 };
+        let credible = if passes_ceiling { cx.credible(group, claimed, refused) } else { 0 };
         // That tail is a round trip old when the ballot arrives. A nearer rival's clock has moved on by as
         // much, and would preempt it every time.
         let distance = cx.group(group).ranking.distance;
