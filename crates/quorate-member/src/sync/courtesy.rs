@@ -1,6 +1,6 @@
-//! How much a replica's repair holds back while its machine is short of cores.
+//! How much a newcomer's copy holds back while its machine is short of cores.
 //!
-//! A share of its own time means nothing if other replicas or a gateway need the same cores. So a replica with a
+//! A share of its own time means nothing if other replicas or a gateway need the same cores. So a newcomer with a
 //! backlog rests in proportion to how long its thread waits for one, as a process of low priority would. It gets all
 //! the idle cores, and a small part of busy ones. See journal/switching-under-load.md.
 

@@ -110,7 +110,7 @@ impl<S: Storage> Replica<S> {
                 false if is_busy => RETRY,
                 false => REVIEW_INTERVAL,
             };
-        self.review_courtesy(lag);
+        self.review_courtesy();
 
         let report = &mut self.peers.report;
         report.has_caught_up |= !is_behind && self.state.is_voting();
@@ -125,18 +125,17 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// A merge holds nothing back if its group lacks a vote until it ends.
-    fn review_courtesy(&mut self, lag: u64) {
+    /// Only a first copy holds back. The group is short of a member until any other repair ends.
+    fn review_courtesy(&mut self) {
+        let is_copying = matches!(self.state.map.phase, Phase::Copying { .. });
+        let lag = if is_copying { self.lag(&[Role::Newcomer]) } else { 0 };
         let (now, courtesy) = (self.now.steady, &mut self.peers.report.courtesy);
         courtesy.take_if(|_| lag < BACKLOG);
         let times = (lag >= BACKLOG).then(self.tuning.thread_times).flatten();
         let rest = times
             .map_or(0, |it| courtesy.get_or_insert(Courtesy::new(now, it)).review(now, lag, it));
-        let is_copying = matches!(self.state.map.phase, Phase::Copying { .. });
         for set in &mut self.sets.each {
-            let may_wait =
-                !set.passes.is_merging() || is_copying && set.duty.role == Role::Newcomer;
-            set.passes.set_rest(if may_wait { rest } else { 0 });
+            set.passes.set_rest(if set.duty.role == Role::Newcomer { rest } else { 0 });
         }
     }
 

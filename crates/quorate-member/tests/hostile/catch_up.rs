@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use quorate_member::{Machine, Output};
+use quorate_member::{Machine, Output, ThreadTimes};
 use quorate_protocol::formats::pass::{self, Body, Entries, MAX_PAGE, Page};
 use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage::Storage;
@@ -225,4 +225,24 @@ fn a_replica_that_has_just_caught_up_is_not_behind_for_a_few_new_writes() {
         put(&mut group, 0..3, key..key + 1, 10);
         assert!(!is_behind(&group), "at key {key}");
     }
+}
+
+#[test]
+fn a_member_catches_up_as_fast_if_its_thread_waits_for_cores() {
+    fn crowded() -> Option<ThreadTimes> {
+        thread_local!(static RUNNING: Cell<u64> = const { Cell::new(0) });
+        let running = RUNNING.replace(RUNNING.get() + MILLISECOND);
+        Some(ThreadTimes { running, waiting: 4 * running })
+    }
+    let [alone, beside_others] = [|| None, crowded].map(|thread_times| {
+        let mut group = Group::with(|tuning| tuning.thread_times = thread_times);
+        group.set_script(|_, _, _| 100 * SECOND);
+        put(&mut group, 0..3, 0..20_000, 10);
+        group.set_script(|_, _, _| MILLISECOND);
+        group.restart(3);
+        let started = group.now;
+        group.run_until(100 * SECOND, |group| repaired(group) >= 20_000);
+        group.now - started
+    });
+    assert!(beside_others <= alone + alone / 10, "{beside_others} us against {alone}");
 }
