@@ -15,7 +15,7 @@ use quorate_files::Lock;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::storage::Damaged;
 
-use crate::files::Files;
+use crate::files::{Files, Link};
 use crate::name::{self, Name};
 use crate::{BIRTH_DRAFT, BIRTH_FILE, OpenError, RESTORE_MARK, identity, rescue};
 
@@ -49,6 +49,7 @@ pub struct Directory {
     pub was_upgraded: bool,
     pub files: Files,
     flag_file: File,
+    flag_link: Link,
     flagged: Mutex<bool>,
     damage: OnceLock<Damaged>,
     missing: OnceLock<String>,
@@ -102,7 +103,19 @@ impl Directory {
         let flag_file = files.open(&format_file).map_err(io)?;
         let flagged = read_at::<1>(&flag_file, 0).map_err(io)?.is_none_or(|flag| flag != INTACT);
         let (path, flagged, (damage, missing)) = (path.into(), flagged.into(), Default::default());
-        Ok(Self { path, store, segments, was_upgraded, files, flag_file, flagged, damage, missing })
+        let flag_link = Link::new(format_file, &flag_file);
+        Ok(Self {
+            path,
+            store,
+            segments,
+            was_upgraded,
+            files,
+            flag_file,
+            flag_link,
+            flagged,
+            damage,
+            missing,
+        })
     }
 
     /// Makes [`crate::open`] refuse the store because these segments can't be in one log.
@@ -134,9 +147,8 @@ impl Directory {
 
     /// Notes the format file as missing, if it is.
     pub fn look_for_format_file(&self) {
-        let name = identity::format_file(self.store);
-        if self.files.has_lost(&name, &self.flag_file) {
-            self.report_missing(name);
+        if self.files.has_lost(&self.flag_link) {
+            self.report_missing(self.flag_link.name.clone());
         }
     }
 

@@ -12,6 +12,18 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, retry_on_intr};
 
+/// An open file's name and inode. Every commit checks two of these, so they are worked out once.
+pub struct Link {
+    pub name: String,
+    inode: Option<u64>,
+}
+
+impl Link {
+    pub fn new(name: String, file: &File) -> Self {
+        Self { name, inode: fstat(file).ok().map(|open| open.st_ino) }
+    }
+}
+
 /// A locked directory.
 pub struct Files(pub Lock);
 
@@ -54,10 +66,10 @@ impl Files {
         self.stat(name).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
     }
 
-    /// Whether `name` is known to be gone, or to lead to another file than the open `file`.
-    pub fn has_lost(&self, name: &str, file: &File) -> bool {
+    /// Whether the file's name is known to be gone, or to lead to another file.
+    pub fn has_lost(&self, Link { name, inode }: &Link) -> bool {
         match self.stat(name) {
-            Ok(named) => fstat(file).is_ok_and(|open| open.st_ino != named.st_ino),
+            Ok(named) => inode.is_some_and(|open| open != named.st_ino),
             Err(_) => self.lacks(name),
         }
     }

@@ -30,7 +30,7 @@ pub fn check(directory: &Directory, active: &Segment) -> io::Result<()> {
 }
 
 fn is_lost(directory: &Directory, segment: &Segment) -> bool {
-    directory.files.has_lost(&segment.name.to_string(), &segment.file)
+    directory.files.has_lost(&segment.link)
 }
 
 /// Starts the thread that looks for every file, over and over.

@@ -27,6 +27,7 @@ use super::index::{Location, Size};
 use super::listing::{Fences, IdLists};
 use super::live::Live;
 use super::summary::{self, CHUNK, Entry, Layout, Summary, TRAILER_END, Totals, Trailer};
+use crate::files::Link;
 use crate::name::Name;
 
 /// How many entries background work takes at a time.
@@ -47,6 +48,7 @@ pub struct Segment {
     /// Its place in the store's table, which is what the index holds.
     pub place: usize,
     pub file: File,
+    pub link: Link,
     /// Where its frames end.
     length: AtomicU64,
     count: AtomicU64,
@@ -74,6 +76,7 @@ impl Segment {
         Self {
             name,
             place,
+            link: Link::new(name.to_string(), &file),
             file,
             length: 0.into(),
             count: 0.into(),
