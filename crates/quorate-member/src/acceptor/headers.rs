@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use ahash::RandomState;
 
+use super::id_map::growth;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::messages::MAX_LINKS;
 use quorate_protocol::formats::write::{HashedWrite, Link};
@@ -47,6 +48,8 @@ impl Headers {
         if self.len() >= most {
             self.kept.pop_front();
             self.hashes.pop_front();
+        } else if self.len() == self.kept.capacity() {
+            self.kept.reserve_exact(growth(self.len()).min(most - self.len()));
         }
         let fingerprint = write.rank().fingerprint;
         self.kept.push_back((now, fingerprint, write.link().clone()));

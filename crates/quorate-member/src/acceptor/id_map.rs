@@ -44,6 +44,14 @@ pub(super) fn prefetch<T>(value: &T) {
     prefetch_index(origin, start + size_of::<T>() - 1);
 }
 
+/// How much room to add to a full array of this length.
+///
+/// A copy to new pages stalls the loop and leaves the old ones behind, while room that is never touched costs nothing.
+/// So a long array grows fourfold.
+pub(super) fn growth(length: usize) -> usize {
+    if length < 1 << 11 { length.max(4) } else { 3 * length }
+}
+
 struct Entry<V> {
     id: Id,
     value: Option<V>,
@@ -167,6 +175,9 @@ impl<V> IdMap<V> {
         }
         let at = self.find(key).unwrap_or_else(|at| {
             let place = self.vacant.pop().unwrap_or_else(|| {
+                if self.entries.len() == self.entries.capacity() {
+                    self.entries.reserve_exact(growth(self.entries.len()));
+                }
                 self.entries.push(Entry { id, value: None });
                 self.entries.len() as u32 - 1
             });
