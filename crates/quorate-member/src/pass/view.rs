@@ -29,6 +29,8 @@ pub(super) struct View {
     /// The last few epochs in which it was among the voters, each with its group, latest first.
     earlier: Vec<(Epoch, Scope)>,
     known: BTreeMap<NodeId, u32>,
+    /// Whether any of those is in no commit yet.
+    has_news: bool,
     /// Those that the commit in flight makes durable, and those that are.
     in_flight: Option<BTreeMap<NodeId, u32>>,
     durable: BTreeMap<NodeId, u32>,
@@ -77,6 +79,7 @@ impl View {
             earlier: Vec::new(),
             durable: known.clone(),
             known,
+            has_news: false,
             in_flight: None,
             condition: Condition::Lost,
             is_informed: false,
@@ -210,6 +213,7 @@ impl View {
 
     /// Returns whether it is news.
     pub(super) fn learn(&mut self, node: NodeId, number: u32) -> bool {
+        self.has_news |= self.known.get(&node) < Some(&number);
         let known = self.known.entry(node).or_default();
         std::mem::replace(known, number.max(*known)) < number
     }
@@ -247,11 +251,11 @@ impl View {
     }
 
     pub(super) fn wants_commit(&self) -> bool {
-        self.known != *self.in_flight.as_ref().unwrap_or(&self.durable)
+        self.has_news
     }
 
     pub(super) fn begin_commit(&mut self) {
-        self.in_flight = self.wants_commit().then(|| self.known.clone());
+        self.in_flight = std::mem::take(&mut self.has_news).then(|| self.known.clone());
     }
 
     /// Returns whether the durable numbers have changed.

@@ -42,7 +42,7 @@ const REST_PER_SIGNATURE: Micros = 100;
 const FEWEST_BATCHES: usize = 8;
 
 pub(super) struct Follower {
-    peers: BTreeMap<NodeId, Peer>,
+    peers: BTreeMap<NodeId, Box<Peer>>,
     lookups: Lookups,
     /// Numbers checks.
     serial: u64,
@@ -71,7 +71,7 @@ impl Follower {
 
     pub(super) fn connected(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId) {
         self.close(view, namespaces, node, 0);
-        self.peers.insert(node, Peer::default());
+        self.peers.insert(node, Box::default());
     }
 
     pub(super) fn disconnected(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId) {
@@ -361,8 +361,8 @@ impl Follower {
         let level = self.peers.iter().filter(|(_, peer)| peer.is_level(cx));
         let is_quorum_level =
             cx.view.faults().is_quorum(level.filter_map(|it| cx.view.member(*it.0)));
-        let load = |(node, peer): (&NodeId, &Peer)| (peer.pipeline.in_flight().len(), *node);
-        for (_, node) in BTreeSet::from_iter(self.peers.iter().map(load)) {
+        let loads = self.peers.iter().map(|(node, peer)| (peer.pipeline.in_flight().len(), *node));
+        for (_, node) in BTreeSet::from_iter(loads) {
             let Some(member) = cx.view.member(node) else { continue };
             let mut peer = self.peers.remove(&node).expect("it was just listed");
             peer.count_missing(cx, namespaces, member, is_quorum_level);
@@ -416,7 +416,7 @@ impl Follower {
             return Some((Asked::Batches(roots.clone()), Request::Batches(roots)));
         }
         let leads = |it: &Peer| it.listing.as_ref().is_some_and(|it| it.leads(&cx.view.settings));
-        let has_leader = self.peers.values().any(leads);
+        let has_leader = self.peers.values().any(|it| leads(it));
         let needed_by = if cx.now < self.busy_until { cx.now } else { Micros::MAX };
         let turn = peer
             .listing_turn(cx, namespaces, (member, needed_by), has_leader)
