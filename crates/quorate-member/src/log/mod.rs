@@ -1,4 +1,4 @@
 //! Group commit.
 
-mod gathering;
+pub(crate) mod gathering;
 pub(crate) mod staging;

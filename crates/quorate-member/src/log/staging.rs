@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::gathering::Gathering;
+use super::gathering::{Extent, Gathering};
 use crate::session::budget::Account;
 use crate::state::{Commits, Identity, Name, State};
 use crate::{Marker, Output, SessionId};
@@ -188,8 +188,8 @@ impl Staging {
     }
 
     /// Asks for a commit for a batch that has just come, once other writers' are no longer worth waiting for.
-    pub(crate) fn gather(&mut self, now: Micros, session: SessionId, bytes: usize) {
-        self.open.due = self.open.due.min(self.gathering.add(now, session, bytes));
+    pub(crate) fn gather(&mut self, now: Micros, session: SessionId, batch: Extent) {
+        self.open.due = self.open.due.min(self.gathering.add(now, session, batch));
     }
 
     /// Call it when something is turned away for lack of room. What fills the room may be notes,

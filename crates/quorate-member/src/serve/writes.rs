@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::acceptor::{Acceptance, CheckedBatch};
+use crate::log::gathering::Extent;
 use crate::log::staging::Charge;
 use crate::pass::Host;
 use crate::session::budget::{Account, Budget, Level};
@@ -105,10 +106,11 @@ impl<S: Storage> Replica<S> {
         self.answer_held_prepares(session, batch.writes()[0].header().ballot);
         self.counters.writes += batch.writes().len() as u64;
         let (writes, bytes) = (&mut self.serving.writes, batch.weight());
+        let extent = Extent { writes: batch.writes().len(), bytes };
         writes.budget.charge(account, bytes);
         writes.unchecked.push((Charge { account, request, bytes }, batch, essential));
         writes.unchecked_bytes += bytes;
-        self.staging.gather(self.now.steady, session, bytes);
+        self.staging.gather(self.now.steady, session, extent);
         Ok(())
     }
 
