@@ -16,9 +16,11 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// It leaves keys while its client's thread uses more of a core than this, and takes them back below that. In
 /// between it leaves them if its writes are slow, since a thread that has to wait for cores never gets so much.
 const BUSY: (f32, f32) = (0.75, 0.5);
-/// The least part that a busy gateway takes, and how much a review gives back.
+/// The least part that a busy gateway takes, and the least that a review gives back.
 const LEAST_PART: u8 = 16;
 const REGAINED: u8 = 8;
+/// A review gives back as much as could bring its load to this. Two homes cost far more than one under a light load.
+const AIM: f32 = 0.7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Share {
@@ -107,7 +109,10 @@ impl Sharer {
         let stays_busy = std::mem::replace(&mut self.was_busy, is_busy) && is_busy;
         let part = match busiest {
             Some(_) if stays_busy => (old - old / 4).max(LEAST_PART),
-            _ if load < BUSY.1 => old.saturating_add(REGAINED),
+            _ if load < BUSY.1 => {
+                let bearable = if slow > quick { 0.0 } else { f32::from(old) * AIM / load };
+                old.saturating_add(REGAINED).max(bearable as u8)
+            }
             _ => old,
         };
         self.share = Share { part, kept: busiest.filter(|_| part < u8::MAX) };
@@ -167,6 +172,8 @@ mod tests {
         };
         let busy = Vec::from_iter((0..20).map(|number| review(number, 2.0)));
         assert!(busy[8..].iter().all(|it| (BUSY.1..BUSY.0).contains(&it.0) && it.1 == busy[8].1));
-        assert_eq!((20..60).map(|number| review(number, 0.4).1).last(), Some(Share::ALL));
+        let calmer = Vec::from_iter((20..40).map(|number| review(number, 1.0)));
+        assert!(calmer.iter().all(|it| it.0 < BUSY.0) && calmer[3].0 >= BUSY.1);
+        assert!((40..60).map(|number| review(number, 0.4).1).skip(2).all(|it| it == Share::ALL));
     }
 }
