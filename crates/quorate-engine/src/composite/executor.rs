@@ -31,6 +31,7 @@ use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use quorate_protocol::formats::write::Link;
 use quorate_protocol::map::{GroupId, Layout};
+use quorate_protocol::prefetch::prefetch;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::Saved;
 use quorate_protocol::table::SerialTable;
@@ -42,6 +43,10 @@ const OWN: Token = 1 << 31;
 /// So many futures are all polled whenever one is woken. With more, `try_join_all` would report no error
 /// before the earlier ones had ended.
 const FEW_FUTURES: usize = 16;
+/// A poll's first results have left the cache by its end. They are prefetched so many ahead, with so many of their
+/// plaintexts' last bytes, which hold the name and the fields.
+const AHEAD: usize = 4;
+const PLAINTEXT_TAIL: usize = 192;
 
 /// Gives the id of a name in a space.
 pub type Namer = Arc<dyn Fn(Space, &[u8]) -> Id + Send + Sync>;
@@ -403,34 +408,50 @@ impl Executor {
     /// Takes the results of its calls and tasks out of the client's outputs. `saved` is shown their
     /// certificates. Call it after each poll.
     pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Saved)) {
-        outputs.retain_mut(|output| {
-            match output {
-                Output::NewMap(map) => {
-                    self.handle.shared.calls.borrow_mut().set_layout(&map.layout)
-                }
-                Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
-                Output::Rival(id) => {
-                    self.handle.with(|it| it.rivals.report(*id, self.handle.now().steady));
-                    return false;
-                }
-                // Restored servers answer before any era says so, but only on new sessions.
-                Output::Send(_, Request::Hello { .. }) => self.handle.with(|it| it.forget_copies()),
-                _ => {}
+        let mut kept = 0;
+        for at in 0..outputs.len() {
+            outputs.get(at + 2 * AHEAD).into_iter().for_each(prefetch);
+            if let Some(Output::Done(_, Ok(Success { found: Some(plaintext), .. }))) =
+                outputs.get(at + AHEAD)
+            {
+                prefetch(&plaintext[plaintext.len().saturating_sub(PLAINTEXT_TAIL)..]);
             }
-            let Output::Done(token, result) = output else { return true };
-            let (slot, waiter) = (own_slot(*token), self.waiters.remove(token));
-            if slot.is_none() && waiter.is_none() {
+            if !self.take(&mut outputs[at], &mut saved) {
+                if kept < at {
+                    outputs.swap(kept, at);
+                }
+                kept += 1;
+            }
+        }
+        outputs.truncate(kept);
+        self.handle.shared.signal.is_polling.store(false, SeqCst);
+    }
+
+    /// Returns whether the output is only for the executor.
+    fn take(&mut self, output: &mut Output, saved: impl FnMut(&Saved)) -> bool {
+        match output {
+            Output::NewMap(map) => self.handle.shared.calls.borrow_mut().set_layout(&map.layout),
+            Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
+            Output::Rival(id) => {
+                self.handle.with(|it| it.rivals.report(*id, self.handle.now().steady));
                 return true;
             }
-            result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
-            let result = std::mem::replace(result, Ok(Success::default()));
-            match waiter {
-                Some(waiter) => self.end(*token, waiter, result),
-                None => self.handle.shared.end(slot.expect("it is the one or the other"), result),
-            }
-            false
-        });
-        self.handle.shared.signal.is_polling.store(false, SeqCst);
+            // Restored servers answer before any era says so, but only on new sessions.
+            Output::Send(_, Request::Hello { .. }) => self.handle.with(|it| it.forget_copies()),
+            _ => {}
+        }
+        let Output::Done(token, result) = output else { return false };
+        let (slot, waiter) = (own_slot(*token), self.waiters.remove(token));
+        if slot.is_none() && waiter.is_none() {
+            return false;
+        }
+        result.iter().flat_map(|success| &success.certificate).for_each(saved);
+        let result = std::mem::replace(result, Ok(Success::default()));
+        match waiter {
+            Some(waiter) => self.end(*token, waiter, result),
+            None => self.handle.shared.end(slot.expect("it is the one or the other"), result),
+        }
+        true
     }
 
     fn end(&mut self, token: Token, waiter: Waiter, ended: Ended) {

@@ -127,11 +127,15 @@ impl Found {
         Some(&self.open[at])
     }
 
+    /// Where in `cells` the key with this number is if it is in the run of those whose values were asked for, as most are.
+    pub fn likely_position(&self, number: usize) -> Option<usize> {
+        let middle = self.cells.len() / 2;
+        Some((middle + number).wrapping_sub(self.cells.get(middle)?.0.into()))
+    }
+
     /// Where in `cells` the key with this number is.
     pub fn position(&self, number: usize) -> Option<usize> {
-        // Most are the run of keys whose values were asked for.
-        let middle = self.cells.len() / 2;
-        let guess = (middle + number).wrapping_sub(self.cells.get(middle)?.0.into());
+        let guess = self.likely_position(number)?;
         match self.cells.get(guess) {
             Some(cell) if usize::from(cell.0) == number => Some(guess),
             _ => self.cells.binary_search_by_key(&number, |cell| cell.0.into()).ok(),

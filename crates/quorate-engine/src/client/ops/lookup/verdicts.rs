@@ -166,6 +166,19 @@ impl Lookup {
         Some((write, agreed))
     }
 
+    /// A hint that a key is about to be judged. The keys' order is not that of the columns.
+    fn prefetch(&self, view: &View, number: u16) {
+        let number = usize::from(number);
+        prefetch(&self.readers[number]);
+        prefetch(&self.asked.reads[number]);
+        view.columns.iter().for_each(|(_, column)| prefetch(&column[number]));
+        let column = self.source(number).and_then(|place| self.columns[place].as_ref());
+        column
+            .and_then(|it| it.found.cells.get(it.found.likely_position(number)?))
+            .into_iter()
+            .for_each(prefetch);
+    }
+
     /// Gives a verdict on each of the keys with these numbers that is still open.
     pub(super) fn judge(
         &self,
@@ -196,13 +209,15 @@ impl Lookup {
             absent: None,
         };
         let mut verdicts = Vec::with_capacity(self.open_count.min(numbers.len()));
-        let open = numbers.iter().map(|&number| usize::from(number));
-        let mut open = open.filter(|&number| !self.readers[number].is_empty());
-        loop {
+        let mut strides = numbers.chunks(STRIDE).peekable();
+        while let Some(stride) = strides.next() {
+            strides.peek().into_iter().copied().flatten().for_each(|it| self.prefetch(&view, *it));
+            let open = stride.iter().map(|&number| usize::from(number));
+            let open = open.filter(|&number| !self.readers[number].is_empty());
             let tally = |number| (number, columns::tally(cx.threshold(), &view.columns, number));
-            let stride = SmallVec::<[_; STRIDE]>::from_iter(open.by_ref().take(STRIDE).map(tally));
+            let stride = SmallVec::<[_; STRIDE]>::from_iter(open.map(tally));
             if stride.is_empty() {
-                break;
+                continue;
             }
             let (mut places, mut values) =
                 (SmallVec::<[_; STRIDE]>::new(), SmallVec::<[_; STRIDE]>::new());
