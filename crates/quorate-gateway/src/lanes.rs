@@ -513,7 +513,7 @@ impl<S: Store> Lanes<S> {
             (Serves::Call(_) | Serves::Key(..), Ok(_)) => unreachable!("it is another's result"),
         }
         if let Some(sequence) = &mut self.sequence {
-            sequence.note_end(now);
+            sequence.note_end(now, took);
             // Those that came with it have run out of time meanwhile. Only a long pipeline outlives that.
             if self.is_overdue(run.due, now) && !self.deadlines.is_long() {
                 self.deadlines.stop_holding_back(self.steps.ids().end);

@@ -20,6 +20,8 @@ use crate::steps::StepId;
 
 /// Without this wait, the callers of a shared connection would form two groups that wait for each other.
 const LULL: Duration = Duration::from_millis(1);
+/// Hundreds of callers need longer to come back. They get this much each, within an eighth of their last wave's time.
+const LULL_A_CALLER: Duration = Duration::from_micros(16);
 
 #[derive(Default)]
 pub(super) struct Sequence {
@@ -30,7 +32,7 @@ pub(super) struct Sequence {
     doubt: Option<Box<Doubt>>,
     /// The size of the last wave if it left nothing waiting, and otherwise 0.
     callers: usize,
-    /// The next wave waits for so many more commands, until a lull after this time.
+    /// The next wave waits for so many more commands, until this time.
     awaited: Option<(usize, Instant)>,
     alarm: Alarm,
 }
@@ -99,7 +101,7 @@ impl Sequence {
     }
 
     pub(super) fn note_arrival(&mut self) {
-        self.awaited = self.awaited.map(|(count, since)| (count - 1, since)).filter(|it| it.0 > 0);
+        self.awaited = self.awaited.map(|(count, until)| (count - 1, until)).filter(|it| it.0 > 0);
     }
 
     /// Notes that an operation serves so many of the commands that are `waiting`.
@@ -107,16 +109,18 @@ impl Sequence {
         (self.callers, self.alarm) = (if served == waiting { served } else { 0 }, Alarm::default());
     }
 
-    pub(super) fn note_end(&mut self, now: Instant) {
-        self.awaited = Some((std::mem::take(&mut self.callers), now)).filter(|it| it.0 > 0);
+    pub(super) fn note_end(&mut self, now: Instant, took: Duration) {
+        let callers = std::mem::take(&mut self.callers);
+        let lull = || LULL.max((LULL_A_CALLER * callers as u32).min(took / 8));
+        self.awaited = (callers > 0).then(|| (callers, now + lull()));
     }
 
     /// Whether the next wave should wait. If so, `waker` is woken when it should no longer.
     pub(super) fn is_in_lull(&mut self, waker: &Waker, now: Instant) -> bool {
-        let Some((_, since)) = self.awaited.filter(|(_, since)| now < *since + LULL) else {
+        let Some((_, until)) = self.awaited.filter(|(_, until)| now < *until) else {
             return false;
         };
-        self.alarm.ring_by(since + LULL);
+        self.alarm.ring_by(until);
         !self.alarm.has_rung(&mut Context::from_waker(waker), now)
     }
 }

@@ -77,6 +77,23 @@ async fn the_callers_of_a_shared_connection_come_to_share_one_wave() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hundreds_of_callers_get_longer_to_come_back_but_only_after_a_slow_wave() {
+    for (round, waves) in [(100, 2), (8, 3)] {
+        let gateway = Gateway::new();
+        gateway.state().usual_fate = Some(Fate::After(round));
+        let mut peer = gateway.connect();
+        peer.send(each("INCR", 500)).await;
+        peer.first_lines(500).await;
+        for _ in 0..2 {
+            peer.send(each("INCR", 250)).await;
+            sleep(2 * MOMENT).await;
+        }
+        peer.first_lines(500).await;
+        assert_eq!(gateway.started().len(), waves, "after {round} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wave_counts_a_key_once_however_many_commands_use_it() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
