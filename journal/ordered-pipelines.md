@@ -31,7 +31,7 @@ An ordered connection is [one lane](one-ring.md), and `lanes/waves.rs` chooses e
 | Anything else | One transaction, of up to 2,048 keys, 128 scripts and 256 KiB of arguments, or [1 MiB after quick waves](large-attempts.md#the-first-window) |
 | `SETTLE`, `WATCH`, a watched `EXEC`, a listing, or a script that is new, slow or has used undeclared keys | It goes alone |
 
-After a wave, the next waits up to 1 ms for as many commands as were answered. A caller that does not pipeline has always sent that many, so it never waits.
+After a wave, the next waits up to 1 ms for as many commands as were answered. A caller that does not pipeline has always sent that many, so it never waits. [Hundreds of callers](tuning-waves.md) get longer.
 
 ## Failures
 
@@ -134,7 +134,7 @@ It would not cover several groups.
 
 ## Where it stands
 
-With those changes and [those to large attempts](large-attempts.md), ordered pipelines do these shares of the unordered work for a CPU-second. Each is one run on eight quiet cores, and no call failed.
+With those changes and [those to large attempts](large-attempts.md), ordered pipelines did these shares of the unordered work for a CPU-second, before [the last tuning](tuning-waves.md). Each is one run on eight quiet cores, and no call failed.
 
 | Load | `bench/main-job` | 1,024 callers on 64 connections |
 |---|---|---|

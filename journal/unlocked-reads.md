@@ -41,4 +41,4 @@ A quarter of the model's seeds add 33 idle keys to half of their declared transa
 
 ## What is left
 
-A read key still costs a prepare, a get and a message to each member that leaves its turn. A validation needs only the fingerprint, and fetches and decrypts the value.
+A read key still costs a prepare, [a check](tuning-waves.md) and a message to each member that leaves its turn.

@@ -186,7 +186,9 @@ impl Calls {
     pub(super) fn push(&mut self, mut call: Call) {
         let lane = self.lanes.entry(self.group_of(&call.id)).or_default();
         let queue = match &call.operation {
-            Operation::Admitted(inner) if matches!(**inner, Operation::Get) => &mut lane.urgent,
+            Operation::Admitted(inner) if matches!(**inner, Operation::Get | Operation::Check) => {
+                &mut lane.urgent
+            }
             Operation::Admitted(_) => return self.passing.push(call),
             Operation::Overdraw(_, inner) if matches!(&**inner, Operation::Write(it) if it.longest_hold == 0) =>
             {

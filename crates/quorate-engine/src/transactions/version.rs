@@ -125,8 +125,15 @@ impl Version {
     /// What a writer saves if no caller changes the key. It deletes an expired value.
     #[must_use]
     pub fn kept(&self, is_live: bool) -> Self {
-        let content = self.content.clone().filter(|_| is_live);
-        Self { content, is_deadline_shared: self.is_deadline_shared && is_live, ..self.clone() }
+        self.clone().into_kept(is_live)
+    }
+
+    /// The same, with no copy.
+    #[must_use]
+    pub fn into_kept(mut self, is_live: bool) -> Self {
+        self.content.take_if(|_| !is_live);
+        self.is_deadline_shared &= is_live;
+        self
     }
 
     /// The version that a caller writes over this one at `ballot`.

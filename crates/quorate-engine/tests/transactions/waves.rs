@@ -77,6 +77,38 @@ fn a_wave_whose_turn_has_lapsed_runs_again_if_that_key_has_changed() {
     assert_eq!(total(&mut world), 11);
 }
 
+#[test]
+fn a_wave_fetches_no_value_again_to_validate_it() {
+    let (mut world, client) = warm();
+    let others = Vec::from_iter((0..100).map(|key| format!("k{key}"))).join(" ");
+    world.wait(world.set(&client, &others, (1, None))).unwrap();
+    world.pass(SECOND);
+    let asks = Rc::new(RefCell::new(Vec::new()));
+    let own = asks.clone();
+    world.hold(move |_, ask| {
+        own.borrow_mut().push(ask);
+        false
+    });
+    assert!(matches!(world.count_rounds(wave(&world, &client)), (Ok(Some(_)), 4)));
+    let count = |kind| asks.borrow().iter().filter(|ask| **ask == kind).count();
+    assert_eq!([Ask::Get, Ask::Check].map(count), [0, 101]);
+}
+
+/// Its write stays the same.
+#[test]
+fn a_wave_runs_again_if_a_value_that_it_reads_expires_before_the_validation() {
+    let (mut world, client) = warm();
+    let deadline = world.time + 1100 * MILLISECOND;
+    world.wait(world.set(&client, "price", (10, Some(deadline)))).unwrap();
+    world.pass(SECOND);
+    world.hold(|_, ask| ask == Ask::Lock);
+    let call = wave(&world, &client);
+    world.pass(200 * MILLISECOND);
+    world.heal();
+    world.wait(call).unwrap();
+    assert_eq!(total(&mut world), 1);
+}
+
 /// The wave has read the old price, so it precedes the put, and whoever comes after that.
 #[test]
 fn a_get_waits_for_a_wave_whose_price_has_changed_since_its_validation() {
@@ -139,6 +171,24 @@ fn a_wave_of_reads_soon_gives_up_on_keys_that_keep_changing_and_then_at_once() {
     world.wait(client.snapshot(world.deadline(), names("price k0"))).unwrap();
     world.pass(SECOND);
     world.wait(client.snapshot(world.deadline(), names("price total"))).unwrap();
+}
+
+#[test]
+fn a_large_wave_of_reads_makes_more_passes_if_it_has_the_time() {
+    let keys = Vec::from_iter((0..100).map(|key| format!("k{key}"))).join(" ") + " price total";
+    for (timeout, expected) in [(SECOND, 6), (16 * MILLISECOND, 3)] {
+        let (mut world, client) = warm();
+        let (mut read, began) = (client.snapshot(world.time + timeout, names(&keys)), world.time);
+        let ended = loop {
+            ["price", "total"].into_iter().for_each(|name| world.put(name, vec![1]));
+            match (&mut read).now_or_never() {
+                Some(ended) => break ended,
+                None => world.pass(MILLISECOND),
+            }
+        };
+        assert!(ended.unwrap_err().is_retryable());
+        assert_eq!(world.time - began, expected * MILLISECOND);
+    }
 }
 
 /// Each key that changes does so between the first two passes.

@@ -3,6 +3,7 @@
 //! A writer that finds a value expired deletes it before it answers, so that no clock can bring it back.
 //! A reader can't, and calls it expired only once every right clock has passed the deadline.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use super::waiting::Wait;
 use super::{status, upgrade};
 use crate::client::Cause;
 use crate::client::{Decision, Growth, Operation, Success, Times};
+use crate::composite;
 use crate::composite::column::read_all;
 use crate::composite::executor::{Handle, all};
 use crate::composite::held::Held;
@@ -362,6 +364,16 @@ pub(super) async fn validate(handle: &Handle, key: Id) -> Result<Option<Seen>, E
     Ok(glance.await?.0.without_value())
 }
 
+/// Whether a key that an attempt validates still has the write with this fingerprint. It fetches no value.
+pub(super) async fn still_has(handle: &Handle, key: Id, mark: Fingerprint) -> Result<bool, Error> {
+    let check = handle.start(key, Operation::Admitted(Box::new(Operation::Check)));
+    Ok(has_mark(&groups::expect(handle, (key, Need::Reads), check).await?, mark))
+}
+
+fn has_mark(read: &Success, mark: Fingerprint) -> bool {
+    read.source.is_some_and(|it| it.rank.fingerprint == mark)
+}
+
 /// Deletes an expired value, if the key still has the plaintext of this origin.
 async fn delete(handle: &Handle, seen: &Seen, origin: Ballot) -> Result<(), Error> {
     let tombstone = seen.version.kept(false);
@@ -431,34 +443,33 @@ pub(super) async fn get_all<'a>(
     keys: impl Iterator<Item = (Id, &'a [u8])> + Clone,
     held: &Held,
 ) -> Result<Vec<Marked>, Error> {
-    let (ids, own, wall) =
-        (Vec::from_iter(keys.clone().map(|it| it.0)), held.clone(), handle.now().wall);
+    let (own, wall) = (held.clone(), handle.now().wall);
+    let names =
+        Vec::from_iter(keys.clone().map(|(id, name)| (id, composite::Name::from_slice(name))));
+    let unfinished = Rc::new(RefCell::new(Vec::new()));
+    let set_aside = unfinished.clone();
     let take = move |number: usize, read: Success| {
-        let fingerprint = read.source.map(|it| it.rank.fingerprint);
-        let found = Stored::seen_at_once(ids[number], read);
-        found.iter().try_for_each(|(_, seen)| own.add(&seen.version, wall))?;
-        Ok((found, fingerprint))
-    };
-    let reads = read_all(handle, keys.clone().map(|(id, _)| (id, Operation::Get)), take).await?;
-    let (mut marked, mut rest) = (Vec::with_capacity(reads.len()), Vec::new());
-    for (place, ((found, fingerprint), (id, name))) in reads.into_iter().zip(keys).enumerate() {
-        match found {
-            Ok(found) => {
-                let seen = of_name(name, found)?;
-                let lasts =
-                    matches!(seen.source, Source::Plain(_)) && seen.version.deadline().is_none();
-                marked.push(Some((seen, fingerprint.filter(|_| lasts))));
-            }
+        let ((id, name), fingerprint) = (&names[number], read.source.map(|it| it.rank.fingerprint));
+        let seen = match Stored::seen_at_once(*id, read) {
+            Ok(found) => of_name(name, found)?,
             Err(first) => {
-                marked.push(None);
-                rest.push(async move {
-                    let seen = of_name(name, Box::pin(read_through(handle, id, *first)).await?)?;
-                    held.add(&seen.version, handle.now().wall).map(|()| (place, seen))
-                });
+                set_aside.borrow_mut().push((number, *id, name.clone(), first));
+                return Ok(None);
             }
-        }
-    }
-    all(rest).await?.into_iter().for_each(|(place, seen)| marked[place] = Some((seen, None)));
+        };
+        own.add(&seen.version, wall)?;
+        let lasts = matches!(seen.source, Source::Plain(_)) && seen.version.deadline().is_none();
+        Ok(Some((seen, fingerprint.filter(|_| lasts))))
+    };
+    let mut marked = read_all(handle, keys.map(|(id, _)| (id, Operation::Get)), take).await?;
+    let finish = async |(place, id, name, first): (usize, Id, composite::Name, Box<Success>)| {
+        let seen = of_name(&name, Box::pin(read_through(handle, id, *first)).await?)?;
+        held.add(&seen.version, handle.now().wall).map(|()| (place, seen))
+    };
+    let mut unfinished = unfinished.take();
+    unfinished.sort_unstable_by_key(|it| it.0);
+    let rest = all(unfinished.into_iter().map(finish)).await?;
+    rest.into_iter().for_each(|(place, seen)| marked[place] = Some((seen, None)));
     Ok(marked.into_iter().map(|it| it.expect("each has been read")).collect())
 }
 
@@ -468,9 +479,7 @@ pub(super) async fn check_all(
     keys: Vec<(Id, Fingerprint)>,
 ) -> Result<Vec<bool>, Error> {
     let ids = Vec::from_iter(keys.iter().map(|it| it.0));
-    let holds = move |number: usize, read: Success| {
-        Ok(read.source.is_some_and(|it| it.rank.fingerprint == keys[number].1))
-    };
+    let holds = move |number: usize, read: Success| Ok(has_mark(&read, keys[number].1));
     read_all(handle, ids.into_iter().map(|id| (id, Operation::Check)), holds).await
 }
 

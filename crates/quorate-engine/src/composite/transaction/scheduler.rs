@@ -54,7 +54,7 @@ pub(super) struct Shown {
 
 impl From<Seen> for Shown {
     fn from(seen: Seen) -> Self {
-        Self { version: seen.version.kept(seen.is_live), public: Some(seen.public()) }
+        Self { public: Some(seen.public()), version: seen.version.into_kept(seen.is_live) }
     }
 }
 

@@ -32,6 +32,10 @@ pub(super) const OPTIMISTIC_PASSES: u32 = 2;
 /// Keys that have changed are read by themselves if they are at most one in this many. So few keys are
 /// fetched again without a check, which would cost them a round if one has changed.
 const FEW: usize = 16;
+/// The first number of passes is enough unless several keys keep changing. A wave of over [`MANY`] keys makes up to the
+/// second, within an eighth of its time, since to lock them would cost several passes and hold up their writers.
+const PASSES: (usize, usize) = (3, 6);
+const MANY: usize = 64;
 
 /// What a key was found to hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -165,8 +169,12 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
     }
     let (outset, mut snapshot) = (outset(handle, keys).await?, Snapshot::default());
     let mut marks = vec![None; keys.len()];
-    // That is enough unless several keys keep changing.
-    for _ in 0..3 {
+    let (began, are_many) = (handle.now().steady, may_give_up && keys.len() > MANY);
+    let until = began + handle.deadline.saturating_sub(began) / 8;
+    let may_go_on = |passes: &usize| {
+        *passes < PASSES.0 || are_many && *passes < PASSES.1 && handle.now().steady < until
+    };
+    for _ in (0..).take_while(may_go_on) {
         let found = pass(handle, keys, (snapshot.last(), &mut marks)).await?;
         if let Some(found) = snapshot.add(&outset, found) {
             return Ok(found.into_iter().map(Shown::from).collect());

@@ -12,7 +12,6 @@ use quorate_engine::client::{
 };
 use quorate_engine::transactions::plaintext::Plaintext;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::crypto::{Digest, HashDomain};
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::write::{self, HashedWrite, Header};
@@ -309,7 +308,8 @@ impl Registers {
         match running.operation {
             Operation::Get | Operation::Peek | Operation::Check => {
                 let top = self.top(running.id);
-                let fingerprint = Fingerprint(Digest::of(HashDomain::Write, &top.ballot).0);
+                let fingerprint =
+                    top.hashed(running.id).map_or(Fingerprint::ABSENT, |it| it.rank().fingerprint);
                 success.source = Some(Source {
                     ancestors: [0; _],
                     is_decided: true,

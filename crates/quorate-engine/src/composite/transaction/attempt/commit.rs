@@ -8,7 +8,7 @@ use super::keys::Key;
 use super::{Halt, Owner, Part, has_rivals};
 use crate::client::Cause;
 use crate::composite::executor::all;
-use crate::composite::transaction::reading::{self, UNKNOWN_TIMES};
+use crate::composite::transaction::reading::UNKNOWN_TIMES;
 use crate::composite::transaction::recovery::{receipt_stamp, resolver};
 use crate::composite::transaction::status::{self, Edit};
 use crate::error::ErrorKind;
@@ -28,7 +28,7 @@ impl Owner {
         }
         let premises = Vec::from_iter(self.keys().iter().map(|key| key.found().premise(key.id)));
         let holds = async |premise: &Premise| {
-            let later = reading::validate(&self.handle, premise.key).await.ok().flatten();
+            let later = self.turns.validate(premise.key).await.ok().flatten();
             later.is_some_and(|later| premise.is_confirmed_by(&later))
         };
         let all_hold = async { Ok(!join_all(premises.iter().map(holds)).await.contains(&false)) };
@@ -175,7 +175,7 @@ impl Owner {
             return Err(Halt::Conflict);
         };
         let first = self.keys().all.first().map(|key| key.id);
-        let (handle, clock) = (&self.handle, &mut self.deadlines.clock);
+        let (handle, turns, clock) = (&self.handle, &self.turns, &mut self.deadlines.clock);
         let mut times = UNKNOWN_TIMES;
         if let Some((deadline, key)) = deadline.zip(first) {
             times = Box::pin(clock.against(handle, key, deadline)).await.unwrap_or(times);
@@ -198,7 +198,7 @@ impl Owner {
             }
         }
         let check = async |premise: &Premise| {
-            let later = reading::validate(handle, premise.key).await;
+            let later = turns.validate(premise.key).await;
             let later = later.map_err(Halt::blaming(premise.key))?;
             match later.as_ref().is_some_and(|later| premise.is_confirmed_by(later)) {
                 true => Ok(later),

@@ -6,11 +6,11 @@ use crate::client::{self, Turn};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::transactions::plaintext::Plaintext;
-use crate::transactions::seen::Seen;
+use crate::transactions::seen::{Seen, Source};
 use crate::transactions::version::{Body, Premise, Version};
 use crate::transactions::writes;
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::register::Parent;
 
 pub(super) struct Found {
@@ -28,6 +28,8 @@ pub(super) struct Prepare {
     is_settled: bool,
     /// The parent's body, if that is an intent.
     lock: Option<Rc<Body>>,
+    /// The parent's fingerprint, if the key is unchanged for as long as it has that.
+    pub(super) mark: Option<Fingerprint>,
     pub(super) is_full: bool,
 }
 
@@ -45,7 +47,9 @@ impl Found {
             locked => (Version::missing(Default::default()), Some(Rc::new(locked))),
         };
         let Parent { ballot, is_decided, is_settled, watermark, .. } = *turn.parent;
-        let prepare = Prepare { ballot, is_decided, is_settled, lock, is_full: turn.is_full };
+        let lasts = turn.found.bytes().is_some() && lock.is_none() && version.deadline().is_none();
+        let mark = turn.parent.write.as_ref().filter(|_| lasts).map(|it| it.rank().fingerprint);
+        let prepare = Prepare { ballot, is_decided, is_settled, lock, mark, is_full: turn.is_full };
         Ok(Self { version, is_live: false, watermark, prepare: Some(prepare) })
     }
 
@@ -56,6 +60,13 @@ impl Found {
     pub(super) fn premise(&self, key: Id) -> Premise {
         let Self { is_live: was_live, watermark, .. } = *self;
         Premise { key, stamp: self.version.stamp, was_live, watermark }
+    }
+
+    /// What a get would find while the key has its [mark](Prepare::mark), with the prepare's ballot for the write's.
+    pub(super) fn seen(&self, key: Id, prepare: &Prepare) -> Seen {
+        let Self { is_live, watermark, .. } = *self;
+        let version = Version { stamp: self.version.stamp, ..Version::missing(Default::default()) };
+        Seen { key, version, is_live, watermark, source: Source::Plain(prepare.ballot) }
     }
 
     /// Whether it has a value that the attempt must delete.

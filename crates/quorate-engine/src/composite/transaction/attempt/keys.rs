@@ -28,7 +28,8 @@ use crate::envelope::Space;
 use crate::error::{Error, ErrorKind};
 use crate::transactions::attempt::Attempt;
 use crate::transactions::plaintext::Plaintext;
-use crate::transactions::version::{Body, Change};
+use crate::transactions::seen::Seen;
+use crate::transactions::version::{Body, Change, MAX_UNLOCKED};
 use crate::transactions::writes;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
@@ -296,6 +297,20 @@ impl Turns {
             self.begin(key, Step::Locking, (Need::Writes, Keeping::Never));
         }
         poll_fn(|context| self.keys_mut().round.poll(context))
+    }
+
+    /// The second get of a key that stays unlocked. Of many keys, it fetches only those that have changed.
+    pub(super) async fn validate(&self, id: Id) -> Result<Option<Seen>, Error> {
+        let (handle, are_many) = (&self.handle, self.keys().all.len() > MAX_UNLOCKED);
+        let mark = self.keys()[&id].found().prepare.as_ref().and_then(|it| it.mark);
+        if let Some(mark) = mark.filter(|_| are_many)
+            && reading::still_has(handle, id, mark).await?
+        {
+            let keys = self.keys();
+            let found = keys[&id].found();
+            return Ok(found.prepare.as_ref().map(|prepare| found.seen(id, prepare)));
+        }
+        reading::validate(handle, id).await
     }
 
     fn prepare(self: &Rc<Self>, key: &mut Key, keeping: Keeping) {
