@@ -144,6 +144,19 @@ fn a_wave_locks_a_key_whose_write_is_undecided() {
 }
 
 #[test]
+fn a_new_client_admits_waves_until_they_would_fill_an_attempt() {
+    for (are_waves, admitted) in [(true, 5), (false, 3)] {
+        let (mut world, client) = warm();
+        let client = client.divisible(are_waves);
+        world.hold(|_, ask| ask == Ask::Commit);
+        let keys = |wave| Vec::from_iter((0..1000).map(|key| format!("{wave}/{key}"))).join(" ");
+        let _calls = Vec::from_iter((0..6).map(|it| world.set(&client, &keys(it), (1, None))));
+        world.pass(50 * MILLISECOND);
+        assert_eq!((0..6).filter(|wave| world.is_locked(&format!("{wave}/0"))).count(), admitted);
+    }
+}
+
+#[test]
 fn a_transaction_that_merges_no_commands_locks_its_many_reads() {
     let (mut world, client) = warm();
     world.hold(|_, ask| ask == Ask::Commit);

@@ -9,6 +9,7 @@ use futures_channel::oneshot;
 use futures_util::future::{Either, select};
 
 use super::Commitment;
+use super::scheduler::MAX_MERGED_KEYS;
 use crate::client::Cause;
 use crate::composite::executor::Handle;
 use crate::error::Error;
@@ -28,6 +29,7 @@ pub(super) struct Term {
 
 struct Waiter {
     places: usize,
+    is_divisible: bool,
     term: Term,
     commitment: Commitment,
     /// Dropping it refuses the transaction.
@@ -119,8 +121,9 @@ impl Admission {
         self.places = self.places.saturating_sub(places.div_ceil(2)).max(MIN_PLACES);
     }
 
-    fn is_full(&self) -> bool {
-        self.taken >= self.places
+    /// Transactions that `are_divisible` may always fill one attempt, since their callers make them smaller while they are slow.
+    fn is_full(&self, are_divisible: bool) -> bool {
+        self.taken >= self.places.max(if are_divisible { MAX_MERGED_KEYS } else { 0 })
     }
 
     /// If a crowd `waits_for_keys`, whoever is let in may first wait for another attempt.
@@ -130,7 +133,7 @@ impl Admission {
         while let Some(next) = self.queue.front() {
             let is_refused = self.lacks(1 + u64::from(has_fresh || waits_for_keys), next.term, now)
                 || next.commitment.is_given_up();
-            if !is_refused && self.is_full() {
+            if !is_refused && self.is_full(next.is_divisible) {
                 return;
             }
             let next = self.queue.pop_front().expect("it has a front");
@@ -154,7 +157,8 @@ impl Places {
         term: Term,
         commitment: &Commitment,
     ) -> Result<Self, Error> {
-        let has_room = |it: &Admission| it.queue.is_empty() && !it.is_full();
+        let is_divisible = handle.terms.is_divisible;
+        let has_room = |it: &Admission| it.queue.is_empty() && !it.is_full(is_divisible);
         if handle.terms.has_priority || handle.with(|it| has_room(&it.admission)) {
             handle.with(|it| it.admission.taken += count);
             return Ok(Self { handle: handle.clone(), count });
@@ -163,13 +167,19 @@ impl Places {
         commitment.queue();
         handle.with(|it| {
             let commitment = commitment.clone();
-            it.admission.queue.push_back(Waiter { places: count, term, commitment, admitted });
+            it.admission.queue.push_back(Waiter {
+                places: count,
+                is_divisible,
+                term,
+                commitment,
+                admitted,
+            });
             it.admission.advance(handle.now().steady, it.scheduler.has_crowd());
         });
         let Either::Left((Ok(()), _)) = select(admission, handle.sleep_until(term.deadline)).await
         else {
             // Callers that try again at once would otherwise take the CPU from those that are served.
-            if !handle.terms.is_divisible {
+            if !is_divisible {
                 let eighth = term.deadline.saturating_sub(term.began) / 8;
                 handle.sleep_until(term.deadline - eighth).await;
             }
