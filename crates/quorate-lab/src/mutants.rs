@@ -128,6 +128,8 @@ impl Edit {
             .collect();
         ensure!(found.len() == 1, "{:?} occurs {} times", self.find, found.len());
         let (Source { file, text, .. }, at) = found[0];
+        // The switch would still compile inside an included script, and break it for every mutant.
+        ensure!(file.extension().is_some_and(|it| it == "rs"), "{file:?} is not Rust");
         let places: Vec<usize> =
             (0..text.len()).filter(|&at| !text.as_bytes()[at].is_ascii_whitespace()).collect();
         let start = at + before.len();

@@ -105,8 +105,10 @@ fn a_hurried_era_needs_only_its_own_watermark() {
 
 #[test]
 fn nobody_endorses_under_an_override_or_before_a_switch() {
-    for is_overridden in [true, false] {
+    // All have claimed the watermark by the later time, and only the grace has yet to pass.
+    for (is_overridden, time) in [(true, 0), (false, 0), (true, SECOND), (false, SECOND)] {
         let mut bench = claimed_by(PEERS);
+        bench.run_for(time);
         match is_overridden {
             true => bench.member.passes.set_overridden(true),
             false => bench.member.regroup(Group {

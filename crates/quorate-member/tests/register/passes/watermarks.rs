@@ -279,6 +279,28 @@ fn answers_are_hints_while_a_listing_lasts() {
 }
 
 #[test]
+fn an_answer_stays_a_hint_after_its_lookup_has_settled_the_key() {
+    for is_held in [true, false] {
+        let mut bench = Bench::new();
+        (bench.peer(1).lists, bench.peer(1).ends_listings) = (false, false);
+        bench.each(PEERS, |peer| peer.hold(&put(5), Final));
+        if is_held {
+            bench.peer(1).hold(&put(30), Accepted);
+        }
+        bench.seal(PEERS, 20);
+        bench.raise_ceiling(ballot(40));
+        bench.run();
+        assert_eq!(bench.watermark(), ballot(20));
+        // Peer 2 and the liar may now accept it too. Peer 1's listing leaves out the key that it was asked about.
+        bench.silence(2);
+        bench.peer(1).ends_listings = true;
+        bench.seal([1, 3], 40);
+        bench.run();
+        assert_eq!(bench.watermark() <= ballot(30), is_held);
+    }
+}
+
+#[test]
 fn a_higher_write_is_given_up_only_below_three_minimums() {
     for is_own in [true, false] {
         let mut bench = following();
