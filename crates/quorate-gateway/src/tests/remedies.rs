@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use super::{Fate, Gateway, IS_ORDERED, apply, each};
-use crate::limits::DEFAULT_TIMEOUT;
+use crate::limits::{DEFAULT_TIMEOUT, MAX_DEPTH};
 
 const MOMENT: Duration = Duration::from_millis(5);
 
@@ -29,7 +29,8 @@ async fn a_settle_or_erase_waits_for_the_write_of_a_connection_that_is_still_ope
 /// The write is parsed behind the shorter line, and not behind the longer one.
 #[apply(both_modes)]
 async fn a_write_far_behind_is_refused_once_its_key_has_been_settled_or_overwritten() {
-    for transactions in [500, 3000] {
+    // The write is parsed at once, or waits in the buffer, or in the backlog behind that.
+    for transactions in [500, 3000, 2 * MAX_DEPTH] {
         for (remedy, value) in [("SETTLE k", "$-1|"), ("ERASE k", "$-1|"), ("SET k 2", "$1|2|")] {
             let gateway = Gateway::unmerged();
             gateway.state().usual_fate = Some(Fate::After(20));

@@ -86,6 +86,7 @@ struct Run {
 
 impl Run {
     /// Runs it with mutant `name`, or with none if that is empty, and removes what it leaves behind.
+    /// If it fails with none, all of its output is shown.
     fn failure(&self, name: &str, seconds: u64) -> anyhow::Result<Failure> {
         let scratch = tempfile::tempdir()?;
         // A pipe would stay open for as long as any server that a failed test has left running.
@@ -107,6 +108,9 @@ impl Run {
         if status.success() {
             ensure!(!log.contains("test result: ok. 0 passed"), "no test has that name");
             return Ok(None);
+        }
+        if name.is_empty() {
+            eprintln!("{log}");
         }
         let finding = |line: &str| {
             if line.starts_with("seed ") || line.starts_with("schedule ") {
@@ -191,9 +195,8 @@ impl Hunt {
             let seed = failure.strip_prefix("seed ").and_then(|it| it.split(':').next());
             let seed = seed.map(str::parse::<u64>).transpose()?;
             let (suspect, end) = seed.map_or((first, end), |seed| (seed, seed + 1));
-            match self.control(&run(suspect, end))? {
-                None => return Ok(Some(failure)),
-                Some(failure) => eprintln!("with no mutant too: {failure}"),
+            if self.control(&run(suspect, end))?.is_none() {
+                return Ok(Some(failure));
             }
             first = end;
         }

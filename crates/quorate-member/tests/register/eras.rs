@@ -16,7 +16,7 @@ use quorate_protocol::formats::era::{
 use quorate_protocol::formats::messages::{Prepare, Verdict};
 use quorate_protocol::record::{Namespace, Version};
 use quorate_protocol::rotation::{Decree, Member, Rotation};
-use quorate_protocol::rules::eras::{Eras, is_complete};
+use quorate_protocol::rules::eras::{Eras, era_after, is_complete};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::SECOND;
 
@@ -354,6 +354,13 @@ proptest! {
             charter = next;
         }
     }
+}
+
+/// A restore may have erased any era that was begun before that time.
+#[test]
+fn a_new_era_is_above_the_latest_and_no_lower_than_its_second() {
+    assert_eq!(eras([]).next(1000 * SECOND), Some(Era(1000)));
+    assert_eq!(era_after(Era(2000), 1000 * SECOND), Some(Era(2001)));
 }
 
 #[test]

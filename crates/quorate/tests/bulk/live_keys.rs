@@ -115,6 +115,34 @@ fn an_overwriting_restore_gives_the_backups_state_and_a_merge_keeps_other_keys()
 }
 
 #[test]
+fn a_merge_writes_nothing_if_any_one_part_is_damaged() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    // These are more than the restore keeps unsent, and it reads a long list's pages only after them.
+    (0..30).for_each(|n| _ = client.put(format!("{n}"), vec![1; MAX_VALUE]).wait().unwrap());
+    let elements = (0..4000).map(|n| format!("{n:0200}"));
+    let push = quorate_client::collections::Command::raw(
+        ["RPUSH".into(), "list".into()].into_iter().chain(elements),
+    );
+    client.execute(push).wait().unwrap();
+    succeeds(shell(&cluster, "quorate backup-key key; quorate backup b --recipient key.pub"));
+    delete_all(&cluster);
+    let parts = files(&cluster.dir.path().join("b"), "part-");
+    assert!(parts.len() > 2);
+    for part in parts {
+        let mut bytes = fs::read(&part).unwrap();
+        let mut flip = || {
+            *bytes.last_mut().unwrap() ^= 1;
+            fs::write(&part, &bytes).unwrap();
+        };
+        flip();
+        fails(shell(&cluster, "quorate restore b --identity key --merge"), "b/part-");
+        assert_eq!(contents(&cluster).len(), 0);
+        flip();
+    }
+}
+
+#[test]
 fn a_damaged_backup_replaces_and_deletes_nothing() {
     let cluster = paid_since_the_backup();
     let script = "quorate put balance 100; quorate backup c --base b --recipient key.pub

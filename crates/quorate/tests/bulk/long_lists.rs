@@ -154,7 +154,12 @@ fn a_stream_of_appends_has_each_element_once_and_follows_any_other_edit() {
     ];
     for (edit, first) in edits.into_iter().zip((150..).step_by(30)) {
         after(edit);
+        let is_short = elements(&client, "log").len() <= 2;
         after(&push(first..first + 28));
+        // A list with no pages is printed whole, and a push may leave its first pages to a later one.
+        if is_short {
+            assert!((0..420).any(|at| after(&push(at..at + 1)) == 1), "after {edit:?}");
+        }
         // The edited elements may go back to pages with either append.
         let counts = [first + 28, first + 29].map(|at| after(&push(at..at + 1)));
         assert!(counts.contains(&1), "{counts:?} after {edit:?}");

@@ -237,6 +237,22 @@ fn a_salvage_takes_no_dropped_key_from_restored_old_owners() {
     salvage_beside_leftovers(2, |place| place % 2 == 1);
 }
 
+#[test]
+fn a_salvage_beside_two_intact_members_waits_for_no_silent_old_owner() {
+    let (mut dev, client) = start();
+    put_all(&client);
+    dev.run("dev grow --dir cluster").ok();
+    dev.stop();
+    let (old, new): (Vec<_>, Vec<_>) =
+        dev.manifest().nodes.into_iter().partition(|node| node.group == 0);
+    new[..2].iter().for_each(|node| empty(&node.data_dir));
+    let _running = Vec::from_iter(old[1..].iter().chain(&new).map(|node| dev.restart(node)));
+    eventually("it is salvaged", || {
+        dev.run("salvage --group 1 --accept-loss");
+        new.iter().all(|node| dev.status_of(&node.name)["state"] == "voting")
+    });
+}
+
 /// A lone survivor that has dropped a key answers just as a liar that hides it.
 #[test]
 fn a_salvage_gives_up_no_leftovers_on_one_members_word() {

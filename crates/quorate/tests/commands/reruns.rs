@@ -203,8 +203,8 @@ fn a_backup_whose_directory_is_renamed_finishes_there() {
     }
 }
 
-/// Runs a restore, and `meanwhile` as that asks for its range's part. It does so once before it lists the namespace,
-/// and again after that.
+/// Runs a restore, and `meanwhile` as that asks for its range's part. In a namespace that has keys it does so twice
+/// before the listing that compares them, and again after that.
 fn restore_around(dev: &Dev, has_listed: bool, meanwhile: &[&str]) -> (bool, String) {
     let mut paths = dev.path("b").read_dir().unwrap().map(|it| it.unwrap().path());
     let part = paths.find(|it| it.to_string_lossy().contains("part-0000000000")).unwrap();
@@ -214,7 +214,7 @@ fn restore_around(dev: &Dev, has_listed: bool, meanwhile: &[&str]) -> (bool, Str
     make_pipe();
     let mut restore = Background::start(&mut dev.command(RESTORE), &dev.path("log"));
     let mut pipe = File::options().write(true).open(&part).unwrap();
-    if has_listed {
+    for _ in 0..if has_listed { 2 } else { 0 } {
         fs::remove_file(&part).unwrap();
         make_pipe();
         pipe.write_all(&bytes).unwrap();
@@ -235,9 +235,9 @@ fn half_restored() -> Dev {
     half_restored_after("put session s")
 }
 
-fn half_restored_after(put: &str) -> Dev {
+fn half_restored_after(puts: &str) -> Dev {
     let dev = Dev::start("--gateways 0");
-    dev.run(put).ok();
+    puts.split(", ").for_each(|line| _ = dev.run(line).ok());
     let setup = "backup-key key, backup base --recipient key.pub, put balance 100, \
         put late 1, backup b --base base --recipient key.pub, del balance, del late";
     setup.split(", ").for_each(|line| _ = dev.run(line).ok());
@@ -246,7 +246,7 @@ fn half_restored_after(put: &str) -> Dev {
 
 #[test]
 fn a_restore_resumes_while_its_keys_expire() {
-    let dev = half_restored_after("put session s --ttl 45s");
+    let dev = half_restored_after("put lasting 1, put session s --ttl 45s");
     let (succeeded, said) = restore_around(&dev, true, &["get session"]);
     assert!(succeeded, "{said}");
     assert_eq!(values(&dev, ["balance", "late"]), ["100", "1"]);
