@@ -57,6 +57,59 @@ None showed a bug in the product. Each but the last is now caught, which was see
 `sim --directed` ignored `--threads` and `--max-failures`. The runner starts one such process for each core, so it had as many threads as the square of the cores, and each went through every schedule after its mutant was caught.
 Nineteen of them raised the load of 32 cores to over 700. It now obeys both options.
 
-## What is left
+## The runs for 0.5.0
 
-The runner has no time limit for a mutant that makes its test hang, and it stops at the first test that fails with no mutant.
+The catalogue had grown to 876, and most of the code had been redesigned. A model that wrote none of the mutants ran them all twice.
+
+### The runner
+
+The runner now does what the script did. It builds the needed targets of the whole workspace once, and hunts `--jobs` mutants at a time.
+
+| Choice | Why |
+|---|---|
+| The tests' own profile, in place of `--release` | It is the build that CI tests, and its dependencies are the same. The copy's `.cargo` had also doubled the compiler's flags, so it is no longer copied |
+| A control runs only once a mutant has failed, and once for all mutants | The 809 mutants with a test named about 440 distinct ones |
+| One process for each schedule, and `schedule` in the catalogue | The schedules take about a second each, and there are over 150. With none recorded, the simulator's 67 mutants took over half of the first run's 45 minutes, with 8 jobs on a very busy machine |
+| No seed is recorded | Any change of timing makes it another history. The model's nine mutants all fall by seed 2,021 |
+| 300 s for a run, and 8 GiB for a process | One mutant hangs its test, and another allocates without end |
+| A failing control is reported as `UNJUDGED`, and the run goes on | It used to end the run |
+
+### The first run
+
+It ran on commit 4ffba7d4.
+
+| Result | Mutants |
+|---|---|
+| Caught by the test that it names | 775 |
+| Caught by a schedule | 58 |
+| Caught by a seed of the model | 9 |
+| Its test failed with no mutant too | 23 |
+| Escaped | 11 |
+
+**No mutant whose test runs a script could be judged.** Two mutants edited `prelude.lua`, so the runner put a Rust `if` into Lua. That compiled, since the file is only included, and every script in the copy then failed.
+This caused 22 of the 23. Both now edit the `include_str!`, and the runner refuses an edit outside Rust. All 22 are caught.
+
+**The other was a flaky test.** `a_stream_of_appends_has_each_element_once_and_follows_any_other_edit` failed 14 of 98 runs under load, always after an edit that left the list with no pages.
+It demanded that the second append be printed by itself. But a list with no pages is printed whole, and a push may leave its spill to a later one. The stream's copy was always right.
+After those two edits the test now appends until the list has pages, and then makes the old demand. It passed 60 of 60 runs.
+
+No escape showed a bug in the product. Each is now caught.
+
+| Mutant | Why it escaped | Now |
+|---|---|---|
+| `restore-ignores-a-write-after-its-check` | Its test writes a key while the restore reads a part for the second time. A restore had gained a reading before its comparison, so **the write no longer came after the check** | The test waits for the third reading. So does `a_restore_resumes_while_its_keys_expire` |
+| `unparsed-write-outlives-remedy` | A pipeline had become deeper, so **the test's write no longer reached the backlog**. The edit also left the write an early enough bound | The test has a longer pipeline too, and the edit moves that bound |
+| `merge-writes-before-checking` | A small, fresh backup has all its keys among its changes, which are read after its ranges. So the damage always came before the first key | A new test damages each part in turn, beside a long list, whose pages come last |
+| `answers-are-not-hints` | Its test passes with it. That was not traced | A new test lets the lookup settle the key, and has a control with no higher write |
+| `generation-repeats` | Its test on real servers passes with it. That was not traced | A direct test |
+| `intact-members-take-leftovers` | The dropped keys stay away even if the leftovers are taken, probably since a salvage now doubts them. But the salvage would wait for a silent old owner | A test of that wait |
+| `endorses-before-a-switch` | A member that has switched does not vote, and only a voter endorses | A second edit, and the test also switches during the grace |
+| `revoked-writers-ceiling-is-relayed` | Authenticating the credential checks its access again | A second edit |
+| `thief-gets-promises` | A writer with no share of the data key is refused before its prepare is looked at | A second edit |
+| `inherited-certificates-unsaved` | Learning each inherited certificate marks it as new too | A second edit |
+| `full-table-waits-for-the-minimum` | Any open top on the agenda now gets one lookup | A second edit, where a full table puts them there |
+
+So the last five rules each have two guards, and no test shows that the first is needed by itself.
+
+Two gaps from [the second reading](second-reading-of-the-second-speed-work.md) were closed too. The rule that a newcomer waits for the old group only once has a test and two mutants.
+The idle scenario of a peer that keeps taking incarnations is back, with its verdicts on the watermark. Its old verdict that such a peer is no longer listed can't be, since the product now lists it when writers rest. The test demands exactly one listing for each incarnation.
