@@ -8,6 +8,7 @@ The aim was 25, by fixing their bugs with no new mechanism. There were 41. All w
 | [A pause that passes its deadline](bugs/pause-passes-the-deadline.md) | No |
 | [A deciding write behind an ordinary call](bugs/deciding-write-queues-behind-an-ordinary-call.md) | No. It was a stalled seed |
 | [A comparison beside a liar's listing](bugs/liars-listing-starves-a-comparison.md) | No. It was a stalled seed |
+| [A stale warning of a shortage](bugs/narrow-lookup-keeps-a-stale-shortage.md) | No. It was the one failure of 2,000 seeds from 90000000, and of 1,000 with `--eras` from 91000000 |
 
 The first guess was that a dozen were small, and that [two](../experiments/tuning-after-0.4.0.patch) [patches](../experiments/store/parity-and-rescues.patch) held fixes. The first patch's fixes had all been taken, and the second's [stay out for their risk](unfinished-fixes-of-the-store.md#why-the-first-two-stay-out).
 Most of the tests are what an earlier fix had left. The tables name each by some words of its name.

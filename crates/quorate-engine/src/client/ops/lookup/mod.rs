@@ -100,8 +100,10 @@ impl Lookup {
         mut reads: Vec<Wanted>,
         prepare: Option<Prepare>,
     ) -> Self {
-        let (now, quorum, may_narrow) =
-            (cx.now.steady, cx.quorum(), cx.may_narrow(round.group, reads.len()));
+        let (now, quorum) = (cx.now.steady, cx.quorum());
+        // A member takes back its warning of a shortage only when it is sent a prepare.
+        let may_narrow = cx.may_narrow(round.group, reads.len())
+            && (prepare.is_none() || cx.shortage(round.group, 0).is_none());
         let are_overwrites = prepare.is_some() && reads.iter().all(|read| !read.needs_value);
         let asks_all = are_overwrites && cx.group(round.group).fanout.expects_flags(reads.len());
         let ranking = &cx.group(round.group).ranking;
