@@ -16,6 +16,19 @@ It does so in pieces of 64 KiB, which also splits the huge pages that it asked f
 The first two rows are earlier measurements, made with mimalloc's environment variables, which still override the choice. A thread looks at the process's CPU time every two seconds, since mimalloc purges only when it is called.
 A process never holds more than it once had in use, rounded to huge pages, so no stated bound changes.
 
+### What an idle process keeps
+
+The stage `drops` of `tests/promises/run` writes and drops 160,000 keys, and then allows a replica 64 MiB more than it began with. Purging only whole huge pages broke that. So after 10 s of idleness a process now also gives back the free parts of huge pages, in pieces of 64 KiB. A busy process does as before.
+
+| The fullest of seven replicas, in MiB, in one run each | At first | Idle, after the drops | Allowed |
+|---|---|---|---|
+| Only whole huge pages | 47 | 173 | 111 |
+| **Small pieces after 10 s of idleness** | 42 | 122, and the least had 97 | 106 |
+| Small pieces always, by `MIMALLOC_MINIMAL_PURGE_SIZE=64` | 49 | It failed too, and the figure was not recorded | 113 |
+
+**The stage still fails,** and was not loosened. In one idle replica 48 MiB of the resident heap were pages of zeros, and 61 were not. The zeros are most likely parts of huge pages that were never written, which mimalloc does not purge since it never freed them.
+In a smaller trial, a replica with `MIMALLOC_ALLOW_THP=0` kept 37 MiB where it otherwise kept 97. What that costs a busy replica was not measured. The threads' caches of blocks, which came later than the stage's last pass, may pin pages too.
+
 ## Reusing the last block first
 
 mimalloc's own functions took 6.2% of the replicas' and gateways' time under a light wallet. Nearly half of that was one load, of the next free block's address. mimalloc hands out every free block of a page before it reuses one, so a short-lived allocation always gets cold memory.
