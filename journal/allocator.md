@@ -27,7 +27,7 @@ The stage `drops` of `tests/promises/run` writes and drops 160,000 keys, and the
 | Small pieces always, by `MIMALLOC_MINIMAL_PURGE_SIZE=64` | 49 | It failed too, and the figure was not recorded | 113 |
 
 **The stage still fails,** and was not loosened. In one idle replica 48 MiB of the resident heap were pages of zeros, and 61 were not. The zeros are most likely parts of huge pages that were never written, which mimalloc does not purge since it never freed them.
-In a smaller trial, a replica with `MIMALLOC_ALLOW_THP=0` kept 37 MiB where it otherwise kept 97. What that costs a busy replica was not measured. The threads' caches of blocks, which came later than the stage's last pass, may pin pages too.
+In a smaller trial, a replica with `MIMALLOC_ALLOW_THP=0` kept 37 MiB where it otherwise kept 97. What that costs a busy replica was not measured. The threads' caches of blocks may pin pages too.
 
 ## Reusing the last block first
 

@@ -50,7 +50,7 @@ While a log grows, its largest cost on a virtual machine is none of these. The f
 ## Small stores
 
 A store of a few thousand accounts is rewritten every few seconds, in segments of 4 MiB that each cost seven syncs. Compaction was a sixth of a replica's time under payments. So a store may now keep 128 MiB of slack however small it is, and its segments grow to 16 MiB as it does.
-And a growing index resized each table for every twentieth more keys, which was a fifth of the disk thread's time under transfers. It now makes room for up to half more, within 48 MiB in all. **Neither helps a large store.**
+And a growing index resized each table for every twentieth more keys, which was a fifth of the disk thread's time under transfers. It now makes room for up to half more, and [later](last-tuning-of-the-replica.md) for twice as many, within 48 MiB in all. **Neither helps a large store.**
 
 | Each pair at once, with `measure` | Without | With |
 |---|---|---|

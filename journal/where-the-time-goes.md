@@ -117,3 +117,36 @@ The question is whether that, and the fixes of admission after a stall, carry th
 - **Fixed costs.** The peak takes 3.8 times the limit's cores, and a quarter of it 10 times. A client thread runs for 36% of the time at a quarter of the peak, and 40% at all of it, since it serves forty sockets either way.
 - **Slow machines set the tail.** A gateway whose host takes 40% has no quorum to hide behind. And all transactions now share one home, so that machine's speed is every payment's.
 - **A provider's return** still fails payments.
+
+## A `SET`, line by line
+
+This is one machine, and not the 56. One `perf` profile of all processes covered 22 s of `bench/main-job`'s pipelined `SET`s, which is about one round of the `mixed` liars' attacks. It had eight cores, f = 3, two gateways and the `quick` profile, at 07420937.
+The machine's other cores were overloaded, so a `SET` took 92 µs, where [a release build on a quiet machine](second-speed-work-of-0.5.0.md) took 70. Each sample went to one line by its call stack.
+
+The floor is a throwaway model of the fault-free path, with ten honest replicas. 0.4.1's column is an earlier profile with no liars, so compare it with ten sevenths of the honest replicas'. Beside three liars it took 127. Cells are µs for a `SET`.
+
+| Line | 0.4.1, no liars | Seven honest | Three liars | The floor, for ten | What changed, and its own gain | Why the rest remains |
+|---|---|---|---|---|---|---|
+| Hashes and signatures | 8.7 | 4.9 | 2.5 | 8.2 | [Lanes](hashing-in-lanes.md): 0.39 on each replica | It is below the model, which has no lanes |
+| Decoding, accepting and landing | 12.1 | 4.9 | 2.2 | 2.4 | [Columns and runs](batches-on-the-replica.md#one-table-and-runs): 0.42 on each | A write has about 700 B that stay for seconds, and so are cold. The model keeps no replaced headers |
+| Lookups, prepares and old values | 7.8 | 5.2 | 0.9 | 1.4 | The fingerprint from its cell: 0.06 on each | A `SET` [carries on its cutoffs](rows.md#what-was-turned-down), so one member reads the old value with a system call |
+| Encoding records, and the index | 7.3 | 6.5 | 2.9 | 1.9 | [Checksums by block, and the plan](bursts.md#a-commits-own-work): 2 to 15% of it | Another thread reads each write, cold. A record has a proof, a parity row and a bit to clear |
+| Compaction and summaries | 6.9 | 3.8 | 1.6 | 0 | [Slack and bursts](bursts.md): two thirds, on a small store | The model never frees space |
+| Receipts, finality and merges | 5.3 | 2.3 | 1.8 | 0 | [Cursors, replays and rations](churning-peers.md) | The model has no repair, and the liars keep merging |
+| TLS and sockets | 5.5 | 4.3 | 1.7 | 2.2 | Fuller packets, by [pacing](pacing.md) | The kernel copies every batch ten times |
+| File writes and syncs | 5.1 | 3.7 | 1.6 | 2.2 | [Gathering](gathering.md), and [bursts that share a commit](last-tuning-of-the-replica.md#bursts): 8% fewer commits | Each sync makes three requests of the disk |
+| Wake-ups | 4.9 | 2.0 | 0.8 | 1.4 | The same | A commit wakes two threads |
+| Page faults, timers and the loop | 5.3 | 2.7 | 3.1 | 0.9 | [The allocator](allocator.md): 10 to 14% of all CPU | Cold code in each turn. The liars' hoards keep touching new pages |
+| The lying layer | | | 1.3 | | | It is the benchmark's |
+| **Replicas** | **68.9** | **40.4** | **20.5** | **20.4** | | |
+
+| Line | 0.4.1 | Now | The floor | What changed | Why the rest remains |
+|---|---|---|---|---|---|
+| The client's cryptography, TLS and sockets | 7.5 | 5.2 | 3.4 | Lanes, and [nonces that share a key](sealing.md#nonces-that-share-a-key) | It also opens the old value |
+| The client's logic | 17.0 | 17.1 | 1.2 | [Rows](rows.md#each-change): about a fifth | A write has a row, a call, two jobs and two hashed forms, and each of five visits misses the cache. This run also has liars to judge |
+| The gateway's Redis side | 4.9 | 5.7 | 2.3 | | A command is parsed, admitted and handed to another thread |
+| The generator | 2.0 | 2.7 | | | It is the benchmark's |
+| **All, with the replicas** | **100** | **91.6** | **27** | | |
+
+The generator's code hardly changed, and it took 1.35 times what it did in the earlier profile, and twice what it does on a quiet machine. So the later columns are overstated by at least a third.
+The client's logic is now the line that is furthest from its floor. No line of the replicas is more than 7.5 µs above it.
