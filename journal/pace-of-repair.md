@@ -26,3 +26,15 @@ No pace binds at this load. In both builds the returning replica's loop was near
 To double the rate, an empty disk would have to take whole pages of final writes past those tables. A load that fills the peers' loops, where the pace does bind, could not be measured on this machine.
 
 Checking signatures on threads of low priority was considered. It would starve a rebuild on a machine that is always busy.
+
+## Resting for other processes
+
+A replica with a backlog [later came to rest](switching-under-load.md) in proportion to its waits for a core. For a member that is catching up, that [was a mistake](bugs/returning-member-rests.md). These are single runs at f = 3 on eight cores, with no LTO.
+
+| The rest's weight | Seconds for 500,000 missed keys | A get's p99 before and during, ms | The payments' p99 in `CASES=provider bench/failures`, with no liars |
+|---|---|---|---|
+| 24 | 31.6 | 7, 22 | 169 |
+| 2 | 5.4 | 9, 13 | 158 |
+| **None** | 4.4 | 6, 14 | 182 |
+
+The differences in the last column are within the noise, so the rule went.

@@ -52,6 +52,8 @@ On four crowded cores, `bench/gateway-change` failed no call, where it had faile
 
 ## What is left
 
+[A later entry](maps-with-the-same-voters.md) goes on from here.
+
 - **Twenty servers on the same eight cores** have a p99 of 110 to 190 ms with no change under way, against 80 for ten. Newcomers that only follow cost about as much. So on one machine the aim is out of reach for a new group, whatever the switch costs.
 - **A process that starts** takes about 0.3 s of CPU, a third of it in page faults, before any backlog makes it rest. That is the slowest second of a new group and of a provider's return on one machine.
 - **Calls that begin again each take a ballot of their own,** in messages of their own. In columns, at one ballot, they would cost a tenth and could not wait for each other.
