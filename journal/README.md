@@ -10,7 +10,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Every write is a ballot of one register, in two rounds | [ballots](ballots.md), [client-on-ballots](client-on-ballots.md), [rows](rows.md), [dissent](dissent.md), [serving-ballots](serving-ballots.md), [single-key-calls](single-key-calls.md), [promises-without-fsync](promises-without-fsync.md), [switching-cores](switching-cores.md) |
 | Replicas repair and merge by passes, up to a watermark | [passes](passes.md), [churning-peers](churning-peers.md), [pace-of-repair](pace-of-repair.md), [merges-under-load](merges-under-load.md), [replica-and-passes](replica-and-passes.md), [dropping-dead-keys](dropping-dead-keys.md), [pipelined-sessions](pipelined-sessions.md) |
 | A revocation, rotation or restore begins an era | [eras](eras.md), [closing-a-namespace](closing-a-namespace.md), [testing-the-recoveries-of-0.5.0](testing-the-recoveries-of-0.5.0.md), [credential-bounds](credential-bounds.md) |
-| A transaction takes three rounds, and runs in its client | [commits](commits.md), [cheaper-attempts](cheaper-attempts.md), [attempts-as-columns](attempts-as-columns.md), [unlocked-reads](unlocked-reads.md), [composite-operations](composite-operations.md) |
+| A transaction takes three rounds, and runs in its client | [commits](commits.md), [cheaper-attempts](cheaper-attempts.md), [attempts-as-columns](attempts-as-columns.md), [tuning-payments](tuning-payments.md), [unlocked-reads](unlocked-reads.md), [composite-operations](composite-operations.md) |
 | A read compares fingerprints, and takes each value from one member | [read-rule](read-rule.md), [fingerprint-width](fingerprint-width.md), [listing](listing.md), [listing-by-slot](listing-by-slot.md), [what-a-client-keeps](what-a-client-keeps.md) |
 | One Ed25519 signature covers a batch, and clients encrypt names and values | [certificates](certificates.md), [hashing-in-lanes](hashing-in-lanes.md), [sealing](sealing.md) |
 | Deadlines need no trusted clock | [expiry](expiry.md) |
