@@ -37,7 +37,7 @@ A turn can still lapse if one key of an attempt is preempted and takes a new bal
 
 ## Slow rounds
 
-With slow rounds, ordered bulk `SET`s through two gateways failed in their first two seconds, until [the last changes](#the-first-window). These runs came before any change below. They are 8,192 callers for 6 s, on eight quiet cores with a round trip of 30 ms. They need 5,500 a second to stay within the timeout.
+With slow rounds, ordered bulk `SET`s through two gateways often failed in their first two seconds. [The last changes](#the-first-window) made that rarer. These runs came before any change below. They are 8,192 callers for 6 s, on eight quiet cores with a round trip of 30 ms. They need 5,500 a second to stay within the timeout.
 
 | | `SET`s a second | Errors |
 |---|---|---|
@@ -98,7 +98,7 @@ The builds had no LTO, and ran on eight quiet cores of a busy machine. The store
 | 4,096 | An equal share, and waves of 1 MiB | 1 of 3 | 199, 295 |
 | **4,096** | **All below** | **0 of 19** | 121 to 722, with a median of 470 |
 
-Those marked *, and three of the first row, had dead gateways in their roster. Most runs of the rows with all changes also let the client admit two or four times as many keys at first. The five of the last row that did not had 206 to 604 ms, so that was not kept.
+Those marked *, and three of the first row, had dead gateways in their roster. Most runs of the rows with all changes also let the client admit two or four times as many keys at first. The five of the last row that did not had 206 to 604 ms, so that seemed needless. [It was not](#what-still-fails).
 
 | Change | Why |
 |---|---|
@@ -112,3 +112,19 @@ Having every large transaction cross would be simpler. But an import of new keys
 **What it costs.** A new gateway now assumes that the cluster does 2,700 ordered writes a second, if six or more connections begin long bursts at once. It assumed 340. After one slow round it has learned better. A pipeline of over 4,096 commands still starts with 16.
 
 [The bug](bugs/ordered-load-fails-as-it-begins.md) lists the tests.
+
+### What still fails
+
+**Those 19 runs were too few.** One of the next eight failed. Two waves that had been recalled waited for the home's 2,048 places, behind younger waves, and were refused with 420 ms left.
+Twice the places for every transaction failed two tests of overload, which show that a slow cluster can't take such a first burst of payments. So only waves may always fill one attempt.
+
+| Build | The machine | Runs that failed |
+|---|---|---|
+| Twice the places for all | Load of 40 to 90 | 1 of 23 |
+| **Waves may fill an attempt** | Load of 45 to 130 | **4 of 24**, each with 1,000 to 1,900 errors |
+| The same | Its memory was full, and an idle gateway of an earlier build was in the roster | 7 of 16 |
+
+Where the first two alternated, each failed one of eight. Nine more runs shared their cores with a compiler, and two failed.
+
+The three that were traced in the second row have one pattern. A first wave waits for the other gateway's keys, is recalled after 400 to 750 ms, and reaches the home behind second waves that are younger. It then waits for an attempt or two of 350 to 500 ms each, where a quiet machine takes 250.
+The next step is to run the oldest wave first at a home, or to have a wave wait for the roster once its gateway has met a rival.

@@ -33,6 +33,19 @@ The last three rows were built together. The two last also have a change to the 
 **The validation.** A key whose write has the same fingerprint gives the same get, unless it is an intent or has a deadline. Those two are still fetched. `tests/transactions/waves.rs` has the schedules, and catches both new mutants.
 The simulator's model of a register gave a get another fingerprint than a prepare, and now gives the same.
 
+## Where it stands
+
+These are ordered pipelines as shares of unordered ones, from `bench/main-job` with 200,000 keys and 3 s a load. The first column is one pair of runs of a release build. The second is two pairs without LTO.
+
+| Load | Before | After | Target | The rate's share, before and after |
+|---|---|---|---|---|
+| `SET`, a CPU-second | 0.47 | 0.43, 0.47 | 0.3 | 0.29, and 0.28 to 0.32 |
+| Gets of fresh keys | 0.55 | 0.61, 0.71 | 0.9, for idle keys | 0.50, and 0.50 to 0.57 |
+| The wallet's mix | 0.46 | 0.57, 0.63 | 0.65 | 0.28, and 0.40 to 0.49 |
+
+With a round trip of 30 ms, the ordered wallet served 17,600 and 17,800 calls a second, against 8,400 before. Ordered `SET`s of 16 KiB did 435 and 288 a CPU-second on crowded cores, against 522 and 301, which settles nothing.
+One unordered run of the wallet had 63 calls time out, while the machine's memory was full.
+
 ## What gained nothing
 
 | Idea | Result |
