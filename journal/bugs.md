@@ -21,6 +21,7 @@ None is known.
 | Slow shared connections | A connection fails some payments if each takes over half of the timeout. [Changes of the map](switching-under-load.md) no longer showed that, but still more than double the p99 | [known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout](../crates/quorate-gateway/src/tests/crowds.rs) | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
 | A gateway's restart | A command that crosses its connection's close fails without having run. Under redis-py that needs a Unix socket, or a caller that stalls for 100 ms | `test_a_restart_in_place_loses_and_doubles_no_call` lets ioredis send it again, and no test expects it | [restarting-a-gateway](restarting-a-gateway.md#the-last-reply-and-the-close-travel-together) |
 | Bulk writes through two gateways | With ordered pipelines, 8,192 callers, a round trip of 30 ms and a busy machine, about one start in nine fails 1,000 to 2,000 `SET`s | `ORDERED=1 LOADS=set bench/main-job` with `--rtt 30` for its cluster, but no test | [large-attempts](large-attempts.md#what-still-fails) |
+| Busy backups | On 48 groups at 40,000 writes a second, `backup --follow` missed every hold. Its main thread now works half as much, which has not been tried at that size. A member that lags for over 35 s beside f liars makes a first step copy its whole group | No test | [speed of backups](speed-of-backups.md#steps-on-many-groups) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
 | Workers | With 32 endless scripts on a gateway, other scripts that need over 10 ms wait and can time out | [known_issue_many_endless_scripts_keep_a_slow_one_waiting](../crates/quorate/tests/commands/gateway/fairness.rs) | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |

@@ -133,3 +133,55 @@ So both rates meet their targets there. The backup took 8 µs a key, and the ser
 - **A backup** on the eight cores at f = 3 with three liars did 160,000 to 183,000 keys a second over 600,000 keys, of which a fifth of the time was its start. It used 10 µs a key, and the ten servers 15, on the same eight cores. Half of the command's time is the client's gets, 14% the listing, and 6% age's zeroing of its buffers. A restore did 51,000 there, which is 69% of plain puts.
 - **A restore** still reads the backup once before it writes, and lists every key afterwards. Neither shrinks as puts get cheaper.
 - **Live puts beside the copying of ranges**, on the eight cores, had a p99 of 27 to 68 ms, against 2 to 4 without it, since the backup took most of the servers' cores.
+
+## Steps on many groups
+
+`backup --follow` added no step in a run with two billion keys on 48 groups, at 40,000 writes a second. It had three faults.
+
+### The first shard's main thread was full
+
+It took in 36,000 to 65,000 changed keys a second, so each round was about half of the last, and none got below 220 ms. Its profile had the table's temporary files, and the decoding of their rows.
+The table had been tuned for a first round that is far longer than the rest. With rounds that halve, its rules were at their worst.
+
+| Waste | Change |
+|---|---|
+| A run was merged once the newer ones had a sixth of its rows. So each early round rewrote all, and a late one did too, for 3 s, just as the hold came within reach | A long run waits until the newer ones have twice its rows, and a short one until they have half. The search for a changed id is bounded over all runs together |
+| An id that fewer than 2f+1 members have listed anew is looked up, which read and decrypted 32 KiB | Blocks have 2 KiB, and grow to 32 KiB between a run's first 128 MiB and 2 GiB, so their index takes only a few MB more |
+| To find a few rows at risk, it decoded all rows of their blocks, and took those again that an earlier round had taken | A row's support comes first, and is all that is read |
+| Each millisecond of a wait for lists went through the classes of all groups, once for each group | Classes are kept by group |
+
+Both builds ran at the same time from the same point, on 16 groups of four with one liar, beside up to 45,000 puts a second. They had no LTO, the files were in memory, and the machine's load was over 100. This is one run, and the four changes were not timed apart.
+
+| A step whose first round had 1.12 million keys | Before | After |
+|---|---|---|
+| The main thread's CPU until the last round, user and kernel | 8.4 + 3.3 s | 4.6 + 1.4 s |
+| Gets in all rounds, and that CPU for each | 2.30 million, 5.1 µs | 1.99 million, 3.0 µs |
+| The longest pause between two rounds | 2.8 s | 0.7 s |
+| From the start to the point's instant | 42 s | 31 s |
+| The main thread's CPU for writing the step afterwards | 7.1 s | 7.3 s |
+
+In an earlier pair the old build merged for 2.6 s after a round of 64 ms, and missed its hold, while the new one added its point. The profile is now flat.
+The rolls' share of `max_ids` was left alone, since a larger one costs memory for each group.
+
+**The large run has not been repeated.** There the lists alone took 55 to 110 ms of a late round, and a hold needs two rounds or more in 230 ms. So it may still miss its holds. The next thing to try is to review and get each group on its own thread.
+
+### A missed hold threw its work away
+
+The next try had all changes since the last step again: 1.3, 2.5 and 4.6 million keys. The rounds now stay, with their lists' cursors, and the next try goes on from there.
+To the copy that is only a long pause between two rounds, so no rule changes. A point still follows its ranges, since its instant is the start of its last round. Each try has one hold, as before.
+
+| Option | Verdict |
+|---|---|
+| Run rounds until the next hold is due | Busy keys would be got and stored many times, and the job could not look after its ranges meanwhile |
+| **Rest, and go on when the next point is due** | Chosen. A try then has only the changes since the last try |
+
+The temporary file keeps each write that was got, so after 30 misses it begins anew.
+
+### A first floor of zero
+
+One group had a lagging honest member beside three liars, so fewer than 2f+1 claimed a watermark, and the first step began to copy its 42 million keys as changes. No higher floor is safe then.
+A first mark now asks again, for up to 35 s, while a slot's floor is over a minute below what f+1 members claim. Liars can cause that wait only if the honest members' claims differ so much, or one is missing. A longer lag remains a known issue.
+
+### What a kill costs
+
+A kill lost all of the eleven ranges in flight, as designed. But a thread's first range had 16 slots, which at that size is eight million keys and not two seconds. It now has one.

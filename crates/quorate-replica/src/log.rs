@@ -91,6 +91,7 @@ impl ChangeLog {
         }
         if self.wait_due.take_if(|due| *due <= now.steady).is_some()
             && let Some(Wait { needed, missing, lost, .. }) = &self.wait
+            && (*needed > 0 || !missing.is_empty() || !lost.is_empty())
         {
             let names = |nodes: &[NodeId]| nodes.iter().map(|&n| name(map, n)).collect::<Vec<_>>();
             warn!(needed, missing = ?names(missing), lost = ?names(lost), "waiting to merge from peers");

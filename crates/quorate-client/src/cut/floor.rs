@@ -11,9 +11,12 @@ use quorate_engine::listing::{AllBounds, Listing, Page, Witnesses};
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::map::{Map, SLOTS, SlotSet, slot};
 use quorate_protocol::record::Id;
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, SECOND};
 
 use super::table::AllLists;
+
+/// Honest members that keep up have watermarks within this of one another.
+const LONG_LAG: Micros = 60 * SECOND;
 
 /// Backups store its [`borsh`] encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,6 +47,16 @@ impl Floor {
         }));
         let with = |ballot: &Ballot| (SlotSet::from_fn(|slot| each[slot] == *ballot), *ballot);
         Self { ballots: BTreeSet::from_iter(&each).into_iter().map(with).collect(), ..*self }
+    }
+
+    /// Whether these claims would leave a slot far below the watermark of an honest member.
+    pub(super) fn lags(map: &Map, lists: &AllLists) -> bool {
+        (0..SLOTS).any(|slot| {
+            let claims = &lists[&map.layout.slots[slot]].claims;
+            let [floor, honest] =
+                [map.quorum(), map.faults() + 1].map(|members| claimed_by(members, claims, slot));
+            honest.counter.saturating_sub(floor.counter) > LONG_LAG
+        })
     }
 
     fn of_slot(&self, slot: usize) -> Ballot {

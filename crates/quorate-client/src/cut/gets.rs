@@ -113,13 +113,21 @@ impl Gets {
     pub(super) fn hurry(&mut self) -> bool {
         let can_hurry = self.delay < LONGEST_DELAY;
         if can_hurry {
-            self.delay *= 4;
-            let slower = |(group, it): (_, Queue)| {
-                (group, Queue { window: it.window.with_delay(self.delay), ..it })
-            };
-            self.queues = std::mem::take(&mut self.queues).into_iter().map(slower).collect();
+            self.allow_delay(self.delay * 4);
         }
         can_hurry
+    }
+
+    /// Goes back to its first share.
+    pub(super) fn relax(&mut self) {
+        self.allow_delay(DELAY);
+    }
+
+    fn allow_delay(&mut self, delay: Micros) {
+        let adjust =
+            |(group, it): (_, Queue)| (group, Queue { window: it.window.with_delay(delay), ..it });
+        self.queues = std::mem::take(&mut self.queues).into_iter().map(adjust).collect();
+        self.delay = delay;
     }
 
     /// How many gets may be in flight, over all groups.

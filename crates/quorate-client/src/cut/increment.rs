@@ -20,7 +20,7 @@ use quorate_protocol::time::{Micros, Now};
 
 use super::floor::Floor;
 use super::record::Record;
-use super::rounds::Rounds;
+use super::rounds::{Rounds, Stop};
 use super::views::Copy;
 use super::{Rows, Settings, Unavailable};
 use crate::error::Error;
@@ -28,6 +28,8 @@ use crate::{Client, Content};
 
 /// The most writes that a mark remembers.
 const MOST_GIVEN: usize = 1 << 20;
+/// How often rounds go on after they have given up. They keep each write that they get, and not only a key's last.
+const MOST_MISSES: u32 = 30;
 
 /// Whatever is read after a mark was made stays right until an increment from that mark gives its key. Backups store
 /// its [`borsh`] encoding.
@@ -90,6 +92,10 @@ impl Base {
     }
 }
 
+/// What was copied for an increment that could not catch up, if anything.
+#[derive(Default)]
+pub struct Missed(Option<(Rounds, u32)>);
+
 /// The keys that may have changed since a mark, in the order of their ids. Each comes with what it held, or with
 /// the error of an unreadable record.
 ///
@@ -112,15 +118,35 @@ impl Increment {
         since: &Mark,
         progress: impl FnMut(u64, f64),
     ) -> Result<Result<Self, Unavailable>, Error> {
-        let rounds = Rounds::new(client, settings, Some(Base::new(client, since)));
-        match rounds.and_then(|mut rounds| rounds.run(progress).map(|()| rounds)) {
-            Ok(rounds) => {
+        Self::go_on(client, settings, (since, &mut Missed::default()), progress)
+    }
+
+    /// The same, but it builds on `missed`, which must be from the same mark. If it can't catch up, it leaves its work
+    /// there.
+    pub fn go_on(
+        client: &Client,
+        settings: &Settings,
+        (since, missed): (&Mark, &mut Missed),
+        progress: impl FnMut(u64, f64),
+    ) -> Result<Result<Self, Unavailable>, Error> {
+        let new = || Ok((Rounds::new(client, settings, Some(Base::new(client, since)))?, 0));
+        let (mut rounds, misses) = match missed.0.take().map_or_else(new, Ok) {
+            Ok(begun) => begun,
+            Err(stop) => return Stop::outcome(stop).map(Err),
+        };
+        rounds.settings = settings.clone();
+        match rounds.run(progress) {
+            Ok(()) => {
                 let time = rounds.began_at.max(rounds.times.as_ref().map_or(0, |it| it.later));
                 let floor = rounds.raise(&since.floor);
                 let (mark, given) = (Mark::new(floor, Vec::new()), since.given.clone());
                 Ok(Ok(Self { rows: Rows::new(client, rounds)?, mark, given, time }))
             }
-            Err(stop) => stop.outcome().map(Err),
+            Err(stop) => {
+                let can_go_on = rounds.next_round.is_some() && misses < MOST_MISSES;
+                missed.0 = can_go_on.then_some((rounds, misses + 1));
+                stop.outcome().map(Err)
+            }
         }
     }
 

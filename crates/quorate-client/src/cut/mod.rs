@@ -33,7 +33,7 @@ use quorate_engine::listing::Witnesses;
 use quorate_protocol::record::Id;
 
 use self::gets::Gets;
-pub use self::increment::{Increment, Mark};
+pub use self::increment::{Increment, Mark, Missed};
 pub use self::index::{Digest, IndexKey, ListCheck, Summary};
 pub use self::lists::LongLists;
 pub use self::overlay::Overlay;
@@ -76,6 +76,7 @@ pub enum Unavailable {
 }
 
 /// What a copy may use.
+#[derive(Clone)]
 pub struct Settings {
     /// Where its unnamed files go.
     pub temp_dir: PathBuf,

@@ -74,9 +74,9 @@ impl<E: Into<Reason>> From<E> for Stop {
 }
 
 /// A copy that is being taken.
-pub(super) struct Rounds<'a> {
-    client: &'a Client,
-    settings: &'a Settings,
+pub(super) struct Rounds {
+    client: Client,
+    pub(super) settings: Settings,
     patience: Patience,
     map: Map,
     groups: BTreeMap<GroupId, Feeds>,
@@ -96,6 +96,8 @@ pub(super) struct Rounds<'a> {
     fastest: Micros,
     /// When a brief copy's hold began, and when it ends.
     hold: Option<(Micros, Micros)>,
+    /// The round at which it can go on, if it has given up between two.
+    pub(super) next_round: Option<u64>,
 }
 
 fn read_clocks(client: &Client) -> Result<Times, Error> {
@@ -103,22 +105,26 @@ fn read_clocks(client: &Client) -> Result<Times, Error> {
     Ok(client.times([]).wait()?.advanced(asked, Now::read()))
 }
 
-impl<'a> Rounds<'a> {
+/// The clocks before a first round, and when they were read.
+fn first_times(client: &Client, are_needed: bool) -> Result<(Result<Times, Error>, Instant), Stop> {
+    match read_clocks(client) {
+        Err(error) if are_needed => Err(Stop::Failed(error)),
+        times => Ok((times, Instant::now())),
+    }
+}
+
+impl Rounds {
     pub(super) fn new(
-        client: &'a Client,
-        settings: &'a Settings,
+        client: &Client,
+        settings: &Settings,
         base: Option<Base>,
     ) -> Result<Self, Stop> {
         let timeout = Duration::from_micros(client.timeout_micros());
         let patience = Patience { began: Instant::now(), timeout };
-        let times = match read_clocks(client) {
-            Err(error) if base.is_some() && settings.needs_time => return Err(Stop::Failed(error)),
-            times => times,
-        };
-        let timed_at = Instant::now();
+        let (times, timed_at) = first_times(client, base.is_some() && settings.needs_time)?;
         Ok(Self {
-            client,
-            settings,
+            client: client.clone(),
+            settings: settings.clone(),
             patience,
             map: client.map(),
             groups: BTreeMap::new(),
@@ -129,9 +135,10 @@ impl<'a> Rounds<'a> {
             times,
             timed_at,
             began_at: 0,
-            lists: AllLists::new(),
+            lists: AllLists::default(),
             fastest: Micros::MAX,
             hold: None,
+            next_round: None,
         })
     }
 
@@ -140,12 +147,18 @@ impl<'a> Rounds<'a> {
         floor.raised(&self.map, &self.lists)
     }
 
-    /// Finds a floor, and copies nothing.
+    /// Finds a floor, and copies nothing. A low one makes the first changes long, so it waits for members that lag.
     pub(super) fn first_floor(mut self) -> Result<Floor, Stop> {
         self.lists = loop {
             self.open_feeds(0)?;
             match self.take_claims() {
                 Err(Stop::Moved(map)) => self.map = map,
+                Ok(lists)
+                    if self.patience.began.elapsed() < self.settings.patience
+                        && Floor::lags(&self.map, &lists) =>
+                {
+                    std::thread::sleep(LEAST_GRACE.max(self.patience.began.elapsed() / 4));
+                }
                 lists => break lists?,
             }
         };
@@ -192,7 +205,7 @@ impl<'a> Rounds<'a> {
     /// Brings the times up to now. Reading the clocks would take a part of a hold, so under one it
     /// counts on from the last reading.
     fn update_times(&mut self, is_held: bool) {
-        if !is_held && let Ok(times) = read_clocks(self.client) {
+        if !is_held && let Ok(times) = read_clocks(&self.client) {
             (self.times, self.timed_at) = (Ok(times), Instant::now());
         } else if let Ok(Times { earlier, later }) = &mut self.times {
             let elapsed = self.timed_at.elapsed();
@@ -231,13 +244,23 @@ impl<'a> Rounds<'a> {
         Ok(())
     }
 
-    /// Ends when the copy is the namespace as it was when the last round began.
+    /// Ends when the copy is the namespace as it was when the last round began. If it has given up, a later call
+    /// goes on with the same copy.
     pub(super) fn run(&mut self, mut progress: impl FnMut(u64, f64)) -> Result<(), Stop> {
         let (mut previous, mut is_held) = (None::<Duration>, false);
         let (mut patience, mut wasted) = (self.settings.patience, Duration::ZERO);
         let (mut why, mut has_changed) = (Unavailable::Busy, true);
-        self.open_feeds(0)?;
-        for round in 0.. {
+        let first = self.next_round.take();
+        match first {
+            None => self.open_feeds(0)?,
+            Some(round) => {
+                self.hold = None;
+                self.gets.relax();
+                (self.times, self.timed_at) = first_times(&self.client, self.settings.needs_time)?;
+                self.begin_round(round, false);
+            }
+        }
+        for round in first.unwrap_or(0).. {
             let began = Instant::now();
             let mut newer_map = None;
             // Without times, the copy fails at its first deadline.
@@ -295,6 +318,8 @@ impl<'a> Rounds<'a> {
                 wasted += took.min(patience / LEAST_SETBACKS);
             }
             if wasted >= patience || self.has_missed_its_hold() {
+                self.groups.values().for_each(Feeds::release);
+                self.next_round = Some(round + 1);
                 return Err(Stop::Unavailable(why));
             }
             self.update_times(is_held);
@@ -315,7 +340,7 @@ impl<'a> Rounds<'a> {
         let (at_once, release) =
             (self.gets.at_once(), || self.groups.values().for_each(Feeds::release));
         let Gets { undecided, spool, .. } = &mut self.gets;
-        undecided.follow(self.client, (&self.table, spool), at_once, release)
+        undecided.follow(&self.client, (&self.table, spool), at_once, release)
     }
 
     /// Replaces copies by what their keys are known to hold.
@@ -454,7 +479,7 @@ impl<'a> Rounds<'a> {
 
     fn take_lists(&self, round: u64) -> Result<(AllLists, Vec<Sorted<Mentions>>), Stop> {
         let (began, mut give_up) = (Instant::now(), None);
-        let (mut all_lists, mut mentions) = (AllLists::new(), Vec::<Sorted<_>>::new());
+        let (mut all_lists, mut mentions) = (AllLists::default(), Vec::<Sorted<_>>::new());
         self.groups.values().for_each(Feeds::take);
         for (&group, feeds) in &self.groups {
             let (lists, roll) = loop {

@@ -3,30 +3,35 @@
 //! A round reads only the rows whose ids were listed in it, and those that its lists may not uphold.
 //! To find the latter, each run notes in memory which blocks have rows with which support.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_engine::listing::Witnesses;
+use foldhash::{HashMap, HashSet};
 use quorate_protocol::map::{GroupId, Map};
 use quorate_protocol::record::Id;
 
-use super::views::{Age, Copy, Lists, Mentions, Row};
+use super::views::{Copy, Lists, Mentions, Row, Support};
 use crate::roll::{Merge, Sorted};
 use crate::spool::{Place, Spool};
 
-const BLOCK_BYTES: usize = 32 << 10;
-/// Each run has over this many times the rows of the next.
-const GROWTH: u64 = 6;
+/// A lookup reads a whole block, and each block takes memory. So a block has this share of the bytes before it in its
+/// run, within these limits.
+const BLOCK_SHARE: u64 = 1 << 16;
+const LEAST_BLOCK: u64 = 2 << 10;
+const LARGEST_BLOCK: u64 = 32 << 10;
+/// A run is merged once the newer ones have half its rows, or twice its rows if it is long. Rounds that halve then
+/// rewrite no long run.
+const HALVES_FOR_SHORT: u64 = 1;
+const HALVES_FOR_LONG: u64 = 4;
 
-/// A group, and the support of some of its rows.
-type Class = (GroupId, (Witnesses, Age));
+/// The rows of each group, by their support.
+type Classes = HashMap<GroupId, HashMap<Support, Members>>;
 /// The lists of every group.
 pub(super) type AllLists = HashMap<GroupId, Lists>;
 
-fn upholds(lists: &AllLists, (group, support): Class) -> bool {
+fn upholds(lists: &AllLists, group: GroupId, support: Support) -> bool {
     lists.get(&group).is_some_and(|lists| lists.upholds(support))
 }
 
@@ -44,21 +49,26 @@ fn split<'a>(block: &mut &'a [u8]) -> io::Result<(Id, &'a [u8])> {
 }
 
 impl Blocks {
-    fn block(&self, number: usize) -> io::Result<Vec<(Id, Row)>> {
-        let bytes = self.spool.read(self.index[number].1)?;
-        let (mut rest, mut rows) = (&bytes[..], Vec::new());
-        while !rest.is_empty() {
+    /// What `pick` makes of the rows in some blocks, given the id and the bytes of each.
+    fn select<F: 'static>(
+        self: Rc<Self>,
+        mut numbers: impl Iterator<Item = usize> + 'static,
+        pick: impl Fn(&Id, &[u8]) -> io::Result<Option<F>> + 'static,
+    ) -> Sorted<F> {
+        let (mut block, mut offset) = (Vec::new(), 0);
+        let mut next = move || loop {
+            if offset == block.len() {
+                let Some(number) = numbers.next() else { return Ok(None) };
+                (block, offset) = (self.spool.read(self.index[number].1)?, 0);
+            }
+            let mut rest = &block[offset..];
             let (id, row) = split(&mut rest)?;
-            rows.push((id, borsh::from_slice(row)?));
-        }
-        Ok(rows)
-    }
-
-    fn rows(self: Rc<Self>, numbers: impl IntoIterator<Item = usize> + 'static) -> Sorted<Row> {
-        Box::new(numbers.into_iter().flat_map(move |number| match self.block(number) {
-            Ok(rows) => rows.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
-        }))
+            offset = block.len() - rest.len();
+            if let Some(picked) = pick(&id, row)? {
+                return Ok(Some((id, picked)));
+            }
+        };
+        Box::new(std::iter::from_fn(move || next().transpose()))
     }
 }
 
@@ -72,14 +82,14 @@ struct Members {
 struct Run {
     blocks: Rc<Blocks>,
     /// It lacks the classes whose rows have all been given to a later run.
-    classes: HashMap<Class, Members>,
+    classes: Classes,
     length: u64,
 }
 
 impl Run {
     fn rows(self) -> Sorted<Row> {
         let numbers = 0..self.blocks.index.len();
-        self.blocks.rows(numbers)
+        self.blocks.select(numbers, |_, row| borsh::from_slice(row).map(Some))
     }
 }
 
@@ -87,7 +97,7 @@ impl Run {
 pub(super) struct Writer {
     map: Map,
     blocks: Blocks,
-    classes: HashMap<Class, Members>,
+    classes: Classes,
     length: u64,
     block: Vec<u8>,
     last: Id,
@@ -101,16 +111,19 @@ impl Writer {
     /// Takes the ids in order.
     pub(super) fn push(&mut self, id: Id, row: &Row) -> io::Result<()> {
         (id, borsh::object_length(row)? as u16, row).serialize(&mut self.block)?;
-        let members = self.classes.entry((self.group_of(&id), row.support)).or_default();
+        let classes = self.classes.entry(self.group_of(&id)).or_default();
+        let members = classes.entry(row.support).or_default();
         let number = self.blocks.index.len() as u32;
         members.blocks.extend((members.blocks.last() != Some(&number)).then_some(number));
         (members.count, self.length, self.last) = (members.count + 1, self.length + 1, id);
-        if self.block.len() >= BLOCK_BYTES { self.end_block() } else { Ok(()) }
+        let full = (self.blocks.spool.end() / BLOCK_SHARE).clamp(LEAST_BLOCK, LARGEST_BLOCK);
+        if self.block.len() as u64 >= full { self.end_block() } else { Ok(()) }
     }
 
     fn end_block(&mut self) -> io::Result<()> {
         if !self.block.is_empty() {
-            let place = self.blocks.spool.push(std::mem::take(&mut self.block))?;
+            let next = Vec::with_capacity(self.block.len() + LEAST_BLOCK as usize);
+            let place = self.blocks.spool.push(std::mem::replace(&mut self.block, next))?;
             self.blocks.index.push((self.last, place));
         }
         Ok(())
@@ -126,7 +139,8 @@ impl Writer {
 /// Looks up ids in one run, in their order.
 struct Finder {
     blocks: Rc<Blocks>,
-    is_long: bool,
+    /// Whether this run and the newer ones have more rows than a short one.
+    is_deep: bool,
     /// The block that it has read, its last id, and how far it has come in it.
     block: Vec<u8>,
     last: Option<Id>,
@@ -156,7 +170,7 @@ pub(super) struct Table {
     directory: PathBuf,
     /// The oldest is first.
     runs: Vec<Run>,
-    /// A run with more rows than this is not searched for an id that has changed.
+    /// A run with more rows than this is long. No more rows are searched for an id that has changed.
     long_run: u64,
 }
 
@@ -178,7 +192,7 @@ impl Table {
         Ok(Writer {
             map: map.clone(),
             blocks: Blocks { spool: Spool::new(&self.directory)?, index: Vec::new() },
-            classes: HashMap::new(),
+            classes: Classes::default(),
             length: 0,
             block: Vec::new(),
             last: Id([0; _]),
@@ -187,8 +201,8 @@ impl Table {
 
     /// At least as many rows as `lists` leave unconfirmed, of those that nobody has listed anew.
     pub(super) fn at_risk(&self, group: GroupId, lists: &Lists) -> u64 {
-        let classes = self.runs.iter().flat_map(|run| &run.classes);
-        let at_risk = classes.filter(|((of, support), _)| *of == group && !lists.upholds(*support));
+        let classes = self.runs.iter().filter_map(|run| run.classes.get(&group)).flatten();
+        let at_risk = classes.filter(|(support, _)| !lists.upholds(**support));
         at_risk.map(|(_, members)| members.count).sum()
     }
 
@@ -205,17 +219,24 @@ impl Table {
         fresh.push(Box::new(wanted.clone().into_iter().map(|id| Ok((id, Mentions::default())))));
         let shared = Rc::new(lists.clone());
         for run in &mut self.runs {
-            let at_risk = run.classes.extract_if(|class, _| !upholds(lists, *class));
-            let mut numbers = Vec::from_iter(at_risk.flat_map(|(_, members)| members.blocks));
+            let (mut supports, mut numbers) = (HashSet::default(), Vec::new());
+            for (&group, classes) in &mut run.classes {
+                for (support, members) in classes.extract_if(|it, _| !upholds(lists, group, *it)) {
+                    supports.insert(support);
+                    numbers.extend(members.blocks);
+                }
+            }
             numbers.sort_unstable();
             numbers.dedup();
-            let rows = run.blocks.clone().rows(numbers.into_iter().map(|number| number as usize));
             let (lists, map) = (shared.clone(), map.clone());
-            let is_upheld = move |(id, row): &(Id, Row)| {
-                upholds(&lists, (map.layout.group_of(id), row.support))
+            let at_risk = move |id: &Id, mut row: &[u8]| {
+                let support = Support::deserialize(&mut row)?;
+                let is_at_risk = supports.contains(&support)
+                    && !upholds(&lists, map.layout.group_of(id), support);
+                Ok(is_at_risk.then(Mentions::default))
             };
-            let rows = rows.filter(move |row| !row.as_ref().is_ok_and(&is_upheld));
-            fresh.push(Box::new(rows.map(|row| row.map(|(id, _)| (id, Mentions::default())))));
+            let numbers = numbers.into_iter().map(|number| number as usize);
+            fresh.push(run.blocks.clone().select(numbers, at_risk));
         }
         let (finders, confirmed) = (self.finders(), self.writer(map)?);
         Ok(Review { lists, mentions: Merge::new(fresh)?, finders, wanted, confirmed })
@@ -223,12 +244,11 @@ impl Table {
 
     /// The newest is first.
     fn finders(&self) -> Vec<Finder> {
-        let finder = |run: &Run| Finder {
-            blocks: run.blocks.clone(),
-            is_long: run.length > self.long_run,
-            block: Vec::new(),
-            last: None,
-            offset: 0,
+        let mut depth = 0;
+        let finder = |run: &Run| {
+            depth += run.length;
+            let (blocks, is_deep) = (run.blocks.clone(), depth > self.long_run);
+            Finder { blocks, is_deep, block: Vec::new(), last: None, offset: 0 }
         };
         self.runs.iter().rev().map(finder).collect()
     }
@@ -250,14 +270,16 @@ impl Table {
         Ok(())
     }
 
-    /// Merges the newest runs, so that few are left, if there are more than `tolerated`.
+    /// Merges the newest runs, so that few are left, if more than `tolerated` would go.
     pub(super) fn compact(&mut self, map: &Map, tolerated: usize) -> io::Result<()> {
         let (mut first, mut newer) = (self.runs.len(), 0);
         for (index, run) in self.runs.iter().enumerate().rev() {
-            first = if run.length <= GROWTH * newer { index } else { first };
+            let halves =
+                if run.length > self.long_run { HALVES_FOR_LONG } else { HALVES_FOR_SHORT };
+            first = if halves * run.length <= 2 * newer { index } else { first };
             newer += run.length;
         }
-        if first < self.runs.len() && self.runs.len() > tolerated {
+        if self.runs.len() - first > tolerated {
             let mut merged = self.writer(map)?;
             for row in Merge::new(self.runs.drain(first..).map(Run::rows).collect())? {
                 row.and_then(|(id, row)| merged.push(id, &row))?;
@@ -277,7 +299,7 @@ impl Review<'_> {
     /// Most ids of a round have changed. To spare those a read from the disk keeps a round quick.
     fn find(&mut self, id: Id, lists: &Lists, fresh: &Mentions) -> io::Result<Row> {
         for finder in &mut self.finders {
-            if finder.is_long && lists.shows_change(fresh) {
+            if finder.is_deep && lists.shows_change(fresh) {
                 return Ok(Row::forgotten(lists.age));
             }
             if let Some(row) = finder.find(id)? {

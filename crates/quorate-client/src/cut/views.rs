@@ -13,6 +13,8 @@ use crate::spool::Place;
 
 /// How many lists had begun at some moment, over all groups and maps.
 pub(super) type Age = u32;
+/// Some members, and the age at which their lists said something.
+pub(super) type Support = (Witnesses, Age);
 
 /// What the finished lists say of an id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,11 +103,12 @@ impl BorshDeserialize for Mentions {
 /// All that is known of an id.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Row {
+    /// The members whose lists bore out `basis` when the row was last judged, and the age then. It is first, so that
+    /// the table can read it alone.
+    pub(super) support: Support,
     mentions: Mentions,
     /// The verdict from before the get that made the copy.
     basis: Verdict,
-    /// The members whose lists bore out `basis` when the row was last judged, and the age then.
-    pub(super) support: (Witnesses, Age),
     pub(super) copy: Copy,
 }
 
@@ -163,7 +166,7 @@ impl Lists {
     }
 
     /// Whether a row with this support is confirmed, if nobody has listed its id since.
-    pub(super) fn upholds(&self, (members, age): (Witnesses, Age)) -> bool {
+    pub(super) fn upholds(&self, (members, age): Support) -> bool {
         self.is_quorum(members & self.current(age))
     }
 

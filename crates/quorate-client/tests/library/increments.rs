@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use quorate_client::cut::{Increment, Mark, Record, Settings, Unavailable};
+use quorate_client::cut::{Increment, Mark, Missed, Record, Settings, Unavailable};
 use quorate_client::keys::Role;
 use quorate_client::{Client, Content, Declared, Id};
 use quorate_member::{Event, Machine, Output};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::record::Fingerprint;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{Reply, Request};
@@ -39,8 +41,12 @@ impl Backup {
 
     /// Says how many values it was given.
     fn step(&mut self) -> Result<usize, Unavailable> {
-        let mut increment =
+        let increment =
             Increment::take(&self.client, &settings(), &self.mark, |_, _| {}).unwrap()?;
+        Ok(self.apply(increment))
+    }
+
+    fn apply(&mut self, mut increment: Increment) -> usize {
         let mut count = 0;
         while let Some((id, record)) = increment.next_key().unwrap() {
             match record.unwrap() {
@@ -52,7 +58,7 @@ impl Backup {
             }
         }
         self.mark = increment.into_mark();
-        Ok(count)
+        count
     }
 
     /// Keeps of its mark only what a file does.
@@ -221,4 +227,70 @@ fn a_brief_increment_that_never_catches_up_has_one_hold() {
     times.retain(|time| *time > 0);
     // Each asks for what is left of the first.
     assert!(!times.is_empty() && times.is_sorted_by(|a, b| a > b), "{times:?}");
+}
+
+#[test]
+fn an_increment_that_has_missed_its_hold_goes_on_with_its_copy() {
+    let cluster = TestCluster::start(1);
+    let (client, mut backup) = (cluster.client(), Backup::new(&cluster));
+    let puts = Vec::from_iter((0..500).map(|n| client.put(format!("k{n}"), "old")));
+    puts.into_iter().for_each(|it| _ = it.wait().unwrap());
+    let brief = Settings { is_brief: true, patience: 100 * PATIENCE, ..settings() };
+    let mut missed = Missed::default();
+    for _ in 0..2 {
+        let write = |_, _| _ = client.put("k0", "busy").wait().unwrap();
+        let taken = Increment::go_on(&backup.client, &brief, (&backup.mark, &mut missed), write);
+        assert_eq!(taken.unwrap().err(), Some(Unavailable::Busy));
+    }
+
+    client.put("k1", "new").wait().and(client.delete("k2").wait()).unwrap();
+    let mut most_got = 0;
+    let count = |got, _| most_got = most_got.max(got);
+    let taken = Increment::go_on(&backup.client, &settings(), (&backup.mark, &mut missed), count);
+    assert_eq!(backup.apply(taken.unwrap().unwrap()), 499);
+    assert_eq!(
+        ["k0", "k1", "k2", "k3"].map(|it| backup.get(it)),
+        [Some(&b"busy"[..]), Some(b"new"), None, Some(b"old")]
+    );
+    assert!(most_got < 250, "it got {most_got} keys again");
+}
+
+/// Claims no watermark while its flag is set.
+struct Lagging(Arc<AtomicBool>);
+
+impl Meddler for Lagging {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        for output in outputs.iter_mut().filter(|_| self.0.load(SeqCst)) {
+            if let Output::Reply(_, Reply::Bounds(all)) = output {
+                let lower = |(slots, bounds): &(_, Bounds)| {
+                    (Clone::clone(slots), Bounds { watermark: Ballot::ZERO, ..*bounds })
+                };
+                *all = all.iter().map(lower).collect();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_first_mark_waits_for_a_member_that_lags_beside_a_liar() {
+    let (mut cluster, flags) =
+        (TestCluster::start(1), [(); 2].map(|()| Arc::<AtomicBool>::default()));
+    for (server, flag) in cluster.servers.iter_mut().zip(flags.clone()) {
+        server.start(move |replica| Meddled(replica, Lagging(flag.clone())));
+    }
+    cluster.wait_until_voting();
+    cluster.client().put("k", "old").wait().unwrap();
+    let_the_watermark_pass(&cluster);
+    flags.iter().for_each(|it| it.store(true, SeqCst));
+    let mut backup = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_secs(2));
+            flags[1].store(false, SeqCst);
+        });
+        Backup::new(&cluster)
+    });
+    backup.values.clear();
+    backup.step().unwrap();
+    assert_eq!(backup.get("k"), None, "an old key was given as a change");
 }

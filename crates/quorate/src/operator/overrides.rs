@@ -349,7 +349,11 @@ pub(crate) fn advise_if_borne_out<'a>(
         return "a namespace needs a writer, and none is served before `quorate cluster restore`"
             .into();
     }
-    advise(map, node, wait)
+    let advice = advise(map, node, wait);
+    if wait.need == Need::Peers && wait.missing.iter().all(|id| report_of(id).is_some()) {
+        return format!("they all answer, so this should end by itself. If it lasts, and {advice}");
+    }
+    advice
 }
 
 /// The commands that would end the wait of the replica `node`.

@@ -56,7 +56,7 @@ fn play(seed: u64, long_run: u64) -> usize {
         }
         lists.finished = 0b1111 & !(1 << random.random_range(0..8));
 
-        let all = AllLists::from([(map.layout.slots[0], lists.clone())]);
+        let all = AllLists::from_iter([(map.layout.slots[0], lists.clone())]);
         let mut review =
             table.review(&map, &all, (vec![Box::new(roll.finish().unwrap())], Vec::new())).unwrap();
         let (mut got, mut wanted) = (table.writer(&map).unwrap(), BTreeSet::new());
@@ -66,7 +66,13 @@ fn play(seed: u64, long_run: u64) -> usize {
         }
         table.add([review.confirmed, got]).unwrap();
         table.compact(&map, 3).unwrap();
-        assert!(table.runs.len() <= 5);
+        // Beyond the tolerated ones, each run has over half the rows of all newer ones, or twice if it is short.
+        let mut newer = 0;
+        for (place, run) in table.runs.iter().rev().enumerate() {
+            let least = if run.length > long_run { newer / 2 } else { newer * 2 };
+            assert!(place < 3 || run.length > least, "seed {seed}, round {round}");
+            newer += run.length;
+        }
 
         for &id in &known {
             let finished = (0..4).filter(|member| lists.finished >> member & 1 == 1);

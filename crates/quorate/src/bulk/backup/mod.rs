@@ -113,8 +113,8 @@ impl Backup {
             .clamp(groups, (groups * COPIERS_A_GROUP).min(groups + SPARE_COPIERS)))
             .map(copier);
         let copiers = copiers.collect::<Result<Vec<_>>>()?;
-        let steps =
-            Steps { directory, client, settings, keep: self.keep, reading, skipped, own: None };
+        let (keep, own, missed) = (self.keep, None, None);
+        let steps = Steps { directory, client, settings, keep, reading, skipped, own, missed };
         let every = self.shard.is_first().then_some(self.every);
         let job = Job { steps, plan, slots, follows: self.follow, every, patience };
         if self.follow {

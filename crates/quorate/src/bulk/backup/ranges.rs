@@ -16,8 +16,8 @@ use crate::bulk::source::{Reading, Skipped, explain};
 
 /// About how long a range takes, which is what a kill loses.
 const RANGE_TIME: Duration = Duration::from_secs(2);
-/// How many slots a thread's first range has.
-const FIRST_RANGE: usize = 16;
+/// How many slots a thread's first range has. At two billion keys, one already takes longer than that.
+const FIRST_RANGE: usize = 1;
 /// One thread, with its client's, reads about a quarter as fast as a group can answer.
 pub(super) const COPIERS_A_GROUP: usize = 4;
 

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use quorate_client::cut::{Increment, Mark, Record, Settings, Unavailable};
+use quorate_client::cut::{Increment, Mark, Missed, Record, Settings, Unavailable};
 use quorate_client::{Client, Error, Reason};
 use quorate_protocol::map::SLOTS;
 use quorate_protocol::time::{Micros, Now};
 
 use super::directory::{Directory, Survey};
-use super::format::{File, Records, Step};
+use super::format::{File, Link, Records, Step};
 use super::index;
 use super::points::Parts;
 use crate::bulk::source::{Reading, Skipped};
@@ -26,6 +26,8 @@ pub(super) struct Steps<'a> {
     pub(super) skipped: &'a Skipped,
     /// The last step that it wrote, with its mark, which knows more than the stored one.
     pub(super) own: Option<(u64, Mark)>,
+    /// The step after which it last could not catch up, with what it had copied.
+    pub(super) missed: Option<(Link, Missed)>,
 }
 
 /// A step after `last` in which nothing has changed.
@@ -90,9 +92,15 @@ impl Steps<'_> {
         let last = &survey.last;
         let own = self.own.as_ref().filter(|(number, _)| *number == last.link.step);
         let since = own.map_or(&last.body.mark, |(_, mark)| mark);
-        let mut increment = match Increment::take(self.client, &self.settings, since, |_, _| {})? {
+        let missed = self.missed.take().filter(|(after, _)| *after == last.link);
+        let mut missed = missed.map(|(_, missed)| missed).unwrap_or_default();
+        let taken = Increment::go_on(self.client, &self.settings, (since, &mut missed), |_, _| {});
+        let mut increment = match taken? {
             Ok(increment) => increment,
-            Err(why) => return Ok(Err(why)),
+            Err(why) => {
+                self.missed = Some((last.link, missed));
+                return Ok(Err(why));
+            }
         };
         let mut step = Step { time: increment.time().max(last.body.time + 1), ..next(last) };
         let (mut writer, mut skipped) = (self.directory.part_writer(step.number), 0);

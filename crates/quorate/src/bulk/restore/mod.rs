@@ -123,6 +123,9 @@ impl Restore {
         place: &mut Place,
         summary: &mut Value,
     ) -> Result<bool> {
+        if self.overwrite {
+            note("Waiting for the servers to end unfinished writes, for up to forty seconds.");
+        }
         // No scan shows a key whose only write is unfinished, so no delete would outrank that.
         let is_stuck = self.overwrite && !client.end_unfinished_writes(LONGEST_WAIT)?;
         if is_stuck {
