@@ -150,3 +150,8 @@ The floor is a throwaway model of the fault-free path, with ten honest replicas.
 
 The generator's code hardly changed, and it took 1.35 times what it did in the earlier profile, and twice what it does on a quiet machine. So the later columns are overstated by at least a third.
 The client's logic is now the line that is furthest from its floor. No line of the replicas is more than 7.5 µs above it.
+
+## A national load: 0bdc85c1
+
+The question is whether 120 servers and 64 gateways carry a million reads, 200,000 writes and 10,000 transfers a second, 1,200 of them to one merchant, with a provider cut off halfway. The goal is a p99 of 25 ms for reads and 150 for transfers.
+That is five times the peak, which took 38 cores on forty servers, so one machine can't say. The servers get four cores and the gateway machines eight, since twice the peak filled gateways of four.
