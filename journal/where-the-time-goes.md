@@ -155,3 +155,19 @@ The client's logic is now the line that is furthest from its floor. No line of t
 
 The question is whether 120 servers and 64 gateways carry a million reads, 200,000 writes and 10,000 transfers a second, 1,200 of them to one merchant, with a provider cut off halfway. The goal is a p99 of 25 ms for reads and 150 for transfers.
 That is five times the peak, which took 38 cores on forty servers, so one machine can't say. The servers get four cores and the gateway machines eight, since twice the peak filled gateways of four.
+
+`bench/full-size` took the place of the tuning patch's `bench/national`, with the same load: 12 million keys at Zipf 0.7, on 100,000 unpipelined connections in an open loop. The twelve groups had three `mixed` liars each, and the machines were about 2 ms apart. It ran once, for 133 core-hours.
+**The load is not carried.** No answer was wrong, in 74 million.
+
+| Phase | Calls served a second, and the median machine's gets | Transfers | To the one merchant | Gateway machines' time | Why the last were last |
+|---|---|---|---|---|---|
+| The merchant alone | | | All 1,216 a second. p50 91 ms, p99 142 | 1, 3, 0, 4, 92 | All alike. The home's client thread ran for 55% of the time |
+| A quarter | 285,000 of 297,500. p50 24 ms, p99 86 | All 2,240 after the warm-up. p50 147, p99 778 | 6% failed, and the p50 was 823 | 8, 22, 0, 19, 51 | Slower machines, which lost up to 58% to their hosts. Nearly all failed calls were never sent |
+| All of it | 1,043,000 of 1,190,000. p50 52, p99 249 | 8,213 of 8,800. p50 243 | **146 of 1,200** | 12, 25, 0, 21, 42 | The same, at up to 64%. Their gateway and client threads ran or waited for a core all of the time |
+| All of it for 30 s, with a provider cut off halfway | 989,000. p50 330 | 8,251. p50 379 | 606 | 11, 24, 0, 20, 45 | The same, and the fault |
+
+The goals of 25 and 150 ms are missed even at a quarter, except by the merchant alone. The flow model was not run on these machines, and the honest servers' records were too large to fetch. The liars' machines were idle for 46% of the time.
+
+- **A gateway's fixed cost grows with the servers.** With 120 sockets, the mean client thread ran for 50% of the time at a quarter of the load, and 60% at all of it. Eight cores did not help, since the mean gateway process used 1.2. A machine that loses half of its time then falls behind.
+- **The merchant fails only beside the other load.** Its home's client thread needs half a core for it alone, and the home's own callers take the other half. Its transactions then ran out of time while others held the keys, or were refused for overload. That fits a home that sheds the key to gateways which then race for it, but it was not traced.
+- What would help is a client thread for each few groups, or gateways whose callers keep to a few groups, and a home with no callers of its own. The first is a new mechanism. The others were not tried.
