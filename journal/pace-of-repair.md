@@ -38,3 +38,16 @@ A replica with a backlog [later came to rest](switching-under-load.md) in propor
 | **None** | 4.4 | 6, 14 | 182 |
 
 The differences in the last column are within the noise, so the rule went.
+
+## The figures of 0.5.0
+
+Each pair of builds ran one after the other, at f = 3 and 15,000 operations a second on eight cores, with the records in memory. The first pair is of release builds. In the others, the new one had no LTO. The machine's speed varied by up to twice.
+
+| Return | Missed keys | Seconds: 0.4.1, and now | Times as fast | A get's p99 now, before and during, ms |
+|---|---|---|---|---|
+| With its disk | 500,000 | 12.4, 4.3; 9.0, 6.2 | 2.9; 1.5 | 7, 13; 13, 30 |
+| Empty | 600,000 | 11.6, 6.1; 8.0, 6.4 | 1.9; 1.25 | 8, 32; 10, 21 |
+| With its disk, aged records | 100,000 | 2.4, 1.4; 3.1, 1.4 | 1.7; 2.2 | 8, 13; 8, 15 |
+| Empty, aged records | 200,000 | 3.0, 2.1; 3.4, 2.4 | 1.4; 1.4 | 7, 14; 7, 18 |
+
+So a member that kept its disk is near the aim, and **a rebuild misses it**, in its rate and in the gets' p99. The rebuilt replica's loop runs or waits for a core nearly all of the time, at 5 to 7 µs a key. No function takes over a twentieth of that by itself.
