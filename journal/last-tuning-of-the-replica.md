@@ -31,7 +31,7 @@ No function of the product has over 1.1%. Transfers run on a new cluster, whose 
 | Change | Its own gain |
 |---|---|
 | A burst of full batches shares a commit | See below |
-| The acceptor's table and its queue of headers grow fourfold, and a small index doubles | Under transfers, first touches in the loop fell from 8.9% of a replica to 4.7 and 3.8, in one profile each. The index fell from 8.3 to 6.3%. **A replica that has stopped growing gains nothing** |
+| The acceptor's table and its queue of headers grow fourfold, and a small index doubles | Under transfers, first touches in the loop fell from 8.9% of a replica to 4.7 and 3.8, in one profile each. The index fell from 8.3 to 6.3%. **A replica that has stopped growing gains nothing.** The index's doubling was taken out again, since the stage `drops` then found 200 KiB of index where it allows 122 |
 | A file's name and inode are worked out once, so a commit makes two `stat` calls and not four | 0.9 to 0.4% under transfers |
 | A frame's parity is folded on the stack | 1.1 to 0.8%, which is within the noise |
 | A flag says whether an incarnation is uncommitted, where each turn compared two maps | 0.6% at light load, to nothing |

@@ -96,7 +96,7 @@ pub struct Index {
     /// already in the processor's cache, and never while a table is resized.
     tables: RwLock<Vec<Table>>,
     keys: AtomicU64,
-    /// How many further keys the tables make room for in all. A small index then doubles, and does not grow by
+    /// How many further keys the tables make room for in all. A small index then grows by half at a time, and not by
     /// a twentieth.
     headroom: usize,
 }
@@ -135,7 +135,7 @@ impl Index {
 
     /// How many keys to make room for, in one of so many `tables` that has this many `keys`.
     fn room(&self, keys: usize, tables: usize) -> usize {
-        keys + keys.min(self.headroom / tables)
+        keys + (keys / 2).min(self.headroom / tables)
     }
 
     /// Readers go on with the old table while the new one is built.
