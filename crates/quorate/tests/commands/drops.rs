@@ -242,6 +242,8 @@ fn a_salvage_beside_two_intact_members_waits_for_no_silent_old_owner() {
     let (mut dev, client) = start();
     put_all(&client);
     dev.run("dev grow --dir cluster").ok();
+    // While a quorum of the old owners has leftovers, nobody would wait for the last.
+    await_records(&dev, KEYS);
     dev.stop();
     let (old, new): (Vec<_>, Vec<_>) =
         dev.manifest().nodes.into_iter().partition(|node| node.group == 0);
