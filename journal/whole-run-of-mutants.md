@@ -59,7 +59,7 @@ Nineteen of them raised the load of 32 cores to over 700. It now obeys both opti
 
 ## The runs for 0.5.0
 
-The catalogue had grown to 876, and most of the code had been redesigned. A model that wrote none of the mutants ran them all twice.
+The catalogue had grown to 876, and most of the code had been redesigned. A model that wrote none of the mutants ran them all three times.
 
 ### The runner
 
@@ -113,3 +113,28 @@ So the last five rules each have two guards, and no test shows that the first is
 
 Two gaps from [the second reading](second-reading-of-the-second-speed-work.md) were closed too. The rule that a newcomer waits for the old group only once has a test and two mutants.
 The idle scenario of a peer that keeps taking incarnations is back, with its verdicts on the watermark. Its old verdict that such a peer is no longer listed can't be, since the product now lists it when writers rest. The test demands exactly one listing for each incarnation.
+
+`columns-agree-with-too-few` now names its direct test. The first schedule that failed with it had only been unable to stage its case.
+
+### The runs on the release's code
+
+With the schedules recorded, a run takes 12 to 15 minutes with its build, on 10 jobs of a busy machine.
+
+| Result | 0bdc85c1 | 9cae0601 |
+|---|---|---|
+| Caught by the test that it names | 817 | 820 |
+| Caught by a schedule | 57 | 57 |
+| Caught by a seed of the model | 9 | 9 |
+| Its test failed with no mutant too | 0 | 0 |
+| Escaped | 1 | 0 |
+| All | 884 | 886 |
+
+Both had the change to `columns-agree-with-too-few`. The one escape was `intact-members-take-leftovers` again. Its new test raced with the old owners' erasing of their leftovers, and while a quorum of them has some, nobody waits for the last.
+The test now waits for that, as it did in the last run. It then passed 20 of 20 runs, and failed 5 of 5 with the mutant. No mutant was deleted or left out.
+
+### What a catch does not show
+
+- `backup-builds-on-a-lost-part` is caught by the time limit, since its test waits for a restore point that never becomes whole. `endless-lists` is caught by an abort under the limit of memory.
+- `lookup-answers-unmerged-slots` and `no-swap` are caught by a panic. The first is an `expect` in the product, so no test shows the wrong answer that its rule prevents.
+- A schedule's own demands are reported as `Liveness`. `join-takes-the-highest-horizon` and `slots-dropped-early` were seen to cause only a wait that does not end, and no loss.
+- A rule with no mutant is not covered. The catalogue was not compared with the code's rules.
