@@ -185,3 +185,16 @@ A first mark now asks again, for up to 35 s, while a slot's floor is over a minu
 ### What a kill costs
 
 A kill lost all of the eleven ranges in flight, as designed. But a thread's first range had 16 slots, which at that size is eight million keys and not two seconds. It now has one.
+
+## The release: 9cae0601
+
+`bench/backups` ran once, with f = 3, three `mixed` liars, 300 B values and the stores in memory, on eight cores of a machine whose other cores were busy. Plain puts did 86,000 a second.
+
+| Keys | A backup beside 2,000 puts a second (the target is 250,000) | Its memory | A restore (the target is 80% of plain puts) | Its memory |
+|---|---|---|---|---|
+| 300,000 | 136,000 keys a second | 404 MiB | 56,000, or 65% | 506 MiB |
+| 3,000,000 | 213,000 | 570 MiB | 84,000, or 98% | 666 MiB |
+
+Twenty million keys were not run, since ten copies need 130 GB. Live puts' p99 went from 16 ms to 29 and 38 beside the backups.
+
+**Points miss their target at 40,000 puts a second** on those eight cores, which also ran all ten servers and the load. With a round trip of 5 ms and a point due each 20 s, one point was added in a minute. The puts' p99 rose from 81 to 979 ms, and their longest gap from 120 to 317 ms. None failed.
