@@ -52,6 +52,53 @@ The light wallet's gets are faster, with a p99 of 6.6, 6.9 and 6.9 ms against 9,
 
 For the library's put, 0.4.1's generator counts the liars with the honest replicas. A `SET` is at 2.5 times its floor of 28 µs, and the 1,000 connections at 1.7 times their 40 µs.
 
+## Other set-ups
+
+The same two builds ran alternately, with `KEYS=200000 SETTLE=2 DURATION=3`. Four set-ups ran at a time, on eight cores each and one disk, so they are noisier and their writes are slower: 0.4.1's `SET` gave 5,558 here and 8,683 alone.
+The four were `ORDERED=1`, which is the gateway's default; `GROUP_COUNT=4`; `FAULTS=1` and then `LIARS=0`; and `VALUE_BYTES=16384 KEYS=10000` and then the merchant with the usual values. No answer was wrong.
+
+| Load, a CPU-second | 0.4.1 | 0bdc85c1 | Ratio of medians | Against 0.4.1's best run | Failed calls: 0.4.1 | 0bdc85c1 |
+|---|---|---|---|---|---|---|
+| Ordered: `SET` | 5,539; 5,558; 5,753 | 4,823; 4,915; 6,575 | 0.88 | 0.85 | 0; 0; 0 | 0; 7,631; 0 |
+| Ordered: get | 74,265; 73,352; 77,088 | 65,375; 74,844; 69,855 | 0.94 | 0.91 | 0; 0; 0 | 0; 0; 0 |
+| Ordered: wallet | 21,887; 21,604; 18,341 | 24,289; 26,158; 25,234 | 1.17 | 1.15 | 0; 0; 0 | 0; 0; 0 |
+| Ordered: lone `SET` | 128; 141; 114 | 127; 161; 135 | 1.05 | 0.96 | 0; 0; 0 | 0; 0; 0 |
+| Ordered: lone payment | 33; 43; 30 | 51; 53; 44 | 1.55 | 1.19 | 0; 0; 0 | 0; 0; 0 |
+| Four groups: `SET` | 4,843; 4,780; 5,367 | 7,436; 8,950; 9,542 | 1.85 | 1.67 | 0; 0; 0 | 0; 0; 0 |
+| Four groups: wallet | 11,446; 10,490; 10,521 | 22,596; 21,070; 22,646 | 2.15 | 1.97 | 0; 0; 0 | 0; 0; 0 |
+| Four groups: payment | 189; 216; 180 | 509; 597; 563 | 2.98 | 2.61 | 86; 10; 159 | 25; 0; 0 |
+| f = 1: `SET` | 14,434; 11,567; 13,364 | 20,849; 24,446; 22,949 | 1.72 | 1.59 | 0; 0; 0 | 0; 0; 0 |
+| f = 1: wallet | 26,592; 32,964; 34,316 | 53,018; 39,455; 65,857 | 1.61 | 1.54 | 0; 0; 0 | 0; 0; 0 |
+| f = 1: payment | 856; 926; 865 | 1,647; 1,633; 1,670 | 1.90 | 1.78 | 0; 0; 0 | 0; 0; 0 |
+| No liars: `SET` | 9,330; 10,849; 9,867 | 15,114; 14,484; 15,672 | 1.53 | 1.39 | 0; 0; 0 | 0; 0; 0 |
+| 16 KiB: get | 9,922; 9,648; 9,106 | 9,340; 11,471; 10,054 | 1.04 | 1.01 | 0; 0; 0 | 0; 0; 0 |
+| 16 KiB: 1,000 connections | 2,332; 2,125; 2,025 | 3,153; 2,656; 3,515 | 1.48 | 1.35 | 1; 8; 184 | 0; 0; 0 |
+| Merchant | 1,093; 1,002; 763 | 1,756; 1,680; 1,966 | 1.75 | 1.61 | 0; 0; 0 | 0; 0; 0 |
+
+| Load | A second: 0.4.1 | 0bdc85c1 | Ratio of medians | p50 in ms: 0.4.1 | 0bdc85c1 | p99 in ms: 0.4.1 | 0bdc85c1 |
+|---|---|---|---|---|---|---|---|
+| Ordered: `SET` | 38,050; 26,475; 25,123 | 17,749; 9,485; 18,190 | 0.67 | 189; 281; 322 | 438; 897; 403 | 502; 729; 799 | 913; failed; 897 |
+| Ordered: get | 368,604; 375,808; 371,562 | 249,949; 284,655; 264,285 | 0.71 | 22; 21; 22 | 32; 28; 30 | 40; 41; 39 | 58; 52; 57 |
+| Ordered: wallet | 129,719; 124,439; 110,596 | 97,804; 98,964; 105,562 | 0.80 | 118; 121; 135 | 160; 167; 144 | 270; 268; 295 | 279; 309; 313 |
+| Ordered: lone `SET` | 280; 303; 241 | 219; 294; 243 | 0.87 | 3.23; 3.07; 3.76 | 4.13; 2.77; 3.73 | 10; 6.82; 11 | 9.86; 10; 9.41 |
+| Ordered: lone payment | 93; 122; 74 | 132; 159; 101 | 1.42 | 10; 8.64; 13 | 6.85; 5.5; 9.34 | 20; 15; 25 | 18; 25; 18 |
+| Four groups: `SET` | 29,009; 25,750; 25,402 | 50,413; 41,080; 59,639 | 1.96 | 266; 311; 326 | 160; 201; 136 | 514; 545; 569 | 274; 442; 215 |
+| Four groups: wallet | 75,465; 68,710; 68,950 | 141,302; 123,611; 145,011 | 2.05 | 198; 193; 184 | 91; 116; 87 | 348; 336; 297 | 152; 408; 139 |
+| Four groups: payment | 1,261; 1,391; 1,185 | 2,381; 3,436; 3,038 | 2.41 | 532; 508; 737 | 200; 156; 193 | failed; 967; failed | 819; 791; 352 |
+| f = 1: `SET` | 75,440; 28,994; 38,044 | 83,605; 54,188; 75,656 | 1.99 | 104; 276; 138 | 94; 116; 105 | 185; 684; 942 | 169; 403; 186 |
+| f = 1: wallet | 93,248; 148,777; 161,286 | 256,607; 109,552; 292,842 | 1.72 | 195; 110; 99 | 56; 251; 58 | 635; 309; 352 | 101; 573; 119 |
+| f = 1: payment | 1,869; 1,939; 1,961 | 5,670; 5,215; 6,285 | 2.92 | 303; 297; 309 | 97; 107; 87 | 545; 569; 516 | 451; 276; 211 |
+| No liars: `SET` | 57,689; 70,773; 63,343 | 92,195; 57,841; 96,903 | 1.46 | 139; 111; 125 | 87; 134; 82 | 232; 188; 216 | 142; 279; 143 |
+| 16 KiB: get | 46,169; 47,694; 45,072 | 40,506; 52,382; 47,189 | 1.02 | 166; 168; 175 | 189; 161; 171 | 342; 246; 255 | 541; 211; 414 |
+| 16 KiB: 1,000 connections | 14,059; 11,863; 11,221 | 22,789; 18,228; 25,252 | 1.92 | 207; 232; 254 | 83; 227; 80 | 360; 676; 1,016 | 163; 537; 143 |
+| Merchant | 3,145; 3,145; 2,720 | 5,881; 5,618; 7,168 | 1.87 | 313; 322; 358 | 145; 146; 142 | 381; 401; 492 | 553; 709; 167 |
+
+A p99 is "failed" where over 1% of the calls failed.
+
+**With the default order, pipelines serve 20 to 33% fewer calls a second than 0.4.1,** which keeps no order. **One of the three runs of ordered `SET`s failed 7,631 calls.** That run sent 15.9 kB a call, and the cause was not traced.
+The gains of unordered pipelines hold on four groups, at f = 1 and with no liars. Gets of 16 KiB gain nothing that these runs can show.
+A lone payment is faster. A lone `SET`'s median was 3.7 ms against 3.2, which is within the spread of the runs.
+
 ## The first version and other stores
 
 These ran earlier on the same day, on eight cores of another machine of the same kind. Cells are operations a CPU-second.
