@@ -84,7 +84,7 @@ Real faults were caught too: three liars at f = 1 gave 118 lost writes, and powe
 | **`drops` fails.** A minute after 160,000 keys had gone, a replica kept 151 MiB in one run and 177 in another, where 113 are allowed. It fails on the last build too | [Open](allocator.md), and the stage is not loosened. With that step skipped, no key came back after a power cut, a rebuild or a move |
 | The index then kept 200 KiB, where 122 are allowed | Fixed by taking its doubling out again. It keeps 149 KiB, and began with 147 |
 | **`storm` failed on 0bdc85c1,** with its rotation at 77% after 90 s. The change of the map had taken most of that time | The [known issue](bugs/rotation-outlasts-the-check.md). Its 38,000 recorded operations were linearizable, but had no last read. On 9cae0601, with a lower load, it passed in 39 s |
-| Ordered pipelines had outdated two stages. `drops` waited for ever, since a status record stayed. `unknown-outcomes` stranded no increment, so its control no longer failed as it must | Both now use unordered pipelines there, as 0.4.1's were. Only the tester has read that change. `pipelines` and `restore-points` are new stages |
+| Ordered pipelines had outdated two stages. `drops` waited for ever, since a status record stayed. `unknown-outcomes` stranded no increment, so its control no longer failed as it must | Both now use unordered pipelines there, as 0.4.1's were. A second reader found their scenarios and verdicts unchanged, though they no longer run the default. `pipelines` and `restore-points` are new stages |
 | A salvage brings dropped keys back unasked if their only witness is down and declared | [Within the promise](doubted-keys.md#a-second-reading), and now in the manual |
 | A test of restarts could not see a doubled call | [Fixed](restarting-a-gateway.md#a-second-reading-of-the-test) |
 
