@@ -32,7 +32,7 @@ None is known.
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
 | Void writes | On unmarked copies that pass for a power cut, an unfinished write can block its key once a namespace has had over 8,192 writers | [known_issue_unmarked_copies_drop_the_credentials_that_their_unfinished_writes_need](../crates/quorate-member/tests/hostile/credentials/restored.rs) | [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
 | Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | [known_issue_puts_starve_a_transaction_whose_busy_keys_hold_over_16_mib](../crates/quorate-engine/tests/transactions/hot_reads.rs) | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
-| Untraced seeds | Of 148,000 new seeds, 35 stalled. Few are traced to the end | No test | No fix: [stalled-seeds](stalled-seeds.md#the-sweep-from-seed-10300000) |
+| Untraced seeds | Of 125,000 new seeds, 23 stalled. In five a merge never copied one voter's write, probably a revoked writer's, and one of those had no liar | No test | No fix: [stalled-seeds](stalled-seeds.md#the-sweeps-of-050) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-member/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or reboot can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-member/tests/hostile/passes.rs), [known_issue_a_saved_write_needs_a_writer_if_its_voters_heir_loses_its_disk](../crates/quorate-lab/src/sim/directed/switches.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |

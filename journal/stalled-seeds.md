@@ -237,3 +237,66 @@ On 4400d14c no run was unsafe. Of 30,000 seeds four stalled, and none of 8,000 w
 | 80012508 | Members had room for one open write. It was not traced further |
 
 The simulator has no gateways, so no sweep covers [a hot key's plain write with consent](hot-writes.md).
+
+## The sweeps of 0.5.0
+
+Both ran to their end on 0bdc85c1, and no run failed a check of safety. Each failure was replayed with `--trace`. No fix was tried, so every cause below comes from a trace and a reading of the code.
+
+| Seeds | Ran | Failed | Lost too many disks, and checked only safety |
+|---|---|---|---|
+| 100000000..100100000 | 100,000 | 13 | 2,667 |
+| 101000000..101025000, with `--eras` | 25,000 | 10 | 909 |
+
+That is one in 5,400, where the sweep from 10300000 had one in 4,200. So few failures don't show that the rate has fallen.
+In 17 a merge did not end, and five of those used up their steps while they stood still. In three the bank's last audit missed its deadline, in two a reader needed a writer, and one rebuild was given up at once.
+
+| Cause | Seeds | Whose fault | Known before |
+|---|---|---|---|
+| A merge needs a liar that the checker leaves lying | 9 | The checker's excuse misses a limit of the protocol | The limit, as "Stalled merges" |
+| One voter holds a write in a namespace with a revoked writer | 5 | The product's | Only beside a member that is down, as "Ended thieves" |
+| Room for one open write | 3 | The product's, under tiny bounds | Yes |
+| An unreadable top that no honest peer has | 2 | The product's | As 10189113 and 10080736 |
+| A lost vote | 2 | The product's | Yes |
+| An honest member's ceiling that its peers can't verify | 1 | The product's | As 10147711 |
+| The calm wipes a disk beside a damaged one | 1 | The checker's | No |
+
+| Seed | What the trace shows |
+|---|---|
+| 101009179 | Most of the old group has not merged the hostile namespace, and a liar shows a made-up ceiling and horizon there |
+| 101013796 | Two old members rebooted in a switch. The liar alone is in the hostile namespace's next era |
+| 100094783 | The same era, beside three honest members that are still merging that namespace |
+| 101016653 | One old member has not merged the hostile namespace, and the liar alone has its highest ceiling |
+| 101014219 | Three honest members are merging the hostile namespace after a restore. The wiped liar ignores that restore |
+| 101003278 | A swapped-in member can't decide a hostile write. One peer accepted it, one has a copy, and the liar hides it. The liar stopped helping once that member voted |
+| 101024016 | A swapped-in member needs three voters in the hostile namespace, and the liar refuses its requests |
+| 101012102 | At f = 3, only six honest old members vote in the first namespace. A seventh counts for the checker because it is adopting |
+| 101014163 | A group is drained while one member has not merged the first namespace. The liar refuses the newcomers' requests |
+| 100064780 | No liar. One old member's disk is lost, and one voter alone holds a write. The newcomer fetches it every 2 s and never copies it |
+| 100038428, 100041562, 101017783 | The same, but the member that does not vote is a liar |
+| 100091721 | The same, but a lost disk fetches the write, and the voter that holds it is a liar |
+| 100007376, 100043819, 100075594 | Members had room for one open write, and often refused the audit as busy. They were not traced further |
+| 100003584 | A wiped member copied an unfinished put of 0.3.0, and then could not read it. The writer needs that member's promise, and its reads there are declined |
+| 100085870 | A member can't read an old top, and shows a bound above its two honest peers' newer write. The liar does not vote, and the writer's reads are declined |
+| 100019198 | One of a write's three voters was replaced. Its successor stored the write as final, and then as a copy under an override, as in 80002786 |
+| 100087049 | Two of a write's three voters were replaced, and one successor has only a copy |
+| 100014945 | No liar, f = 2, and one wiped disk. After rival charters, two members have a ceiling that the others never take. Why no warrant covers it is not known |
+| 101010269 | The calm wiped a disk, and the checker at once counted two as lost. The other probably had an unreadable top in the hostile namespace, which `is_settled` ignores and `count_losses` does not |
+
+### The commonest: a liar is needed, and the checker does not see it
+
+A merge counts 2f+1 members that vote *in that namespace*, or else every member. `Session::cover` counts none whose ceiling is above the replica's own, and a ceiling is taken only with its proof.
+So once an honest member is unmerged in a namespace, a liar can stall it by silence or by a ceiling. That holds up the whole change, since `adopt` waits for every namespace, and `hides_a_loss` keeps a swapped-in member adopting.
+
+The checker means to excuse this, by having such liars help. But `needed_liars` asks `Server::votes`, which sees only the first namespace's keys that the server owns now, and counts any voter that is adopting.
+Seven of the nine are in the hostile namespace, one has an adopting member, and one a member whose keys are leaving.
+
+`needed_liars` could count the voters of each namespace and set of slots. That would widen an excuse, and might hide stalls that an honest member can cause too, so it needs a second reader.
+In the product, `declare` is the way out. [The rules that would end such a wait](bugs/ceiling-outlives-its-proof.md) lost, since a silent liar stalls the same merge.
+
+### The commonest in the product: a write that is neither copied nor passed
+
+In all five seeds the hostile owner had revoked a writer. One of just 2f+1 voters holds an unfinished write, so no lower candidate is current. The merge fetches that write again and again, and never stores it.
+The trace does not print signers. But that is what `is_backed` does with a revoked writer's write that fewer than f+1 members back, and the namespace has no writer to pass it.
+
+`is_backed` counts a peer that does not vote as a backer. But `Lookup::judge` hears such peers only if there is no candidate, or an orphan, and an unbacked write is neither. In 100064780 the lost member even showed a copy of it.
+**The likely cure** is to ask everyone also when a stalled merge's only candidates are unbacked. That needs a check against planted writes, and a directed test. It would not end 100091721, where the member that does not vote is the one that merges.
