@@ -27,7 +27,10 @@ The stage `drops` of `tests/promises/run` writes and drops 160,000 keys, and the
 | Small pieces always, by `MIMALLOC_MINIMAL_PURGE_SIZE=64` | 49 | It failed too, and the figure was not recorded | 113 |
 
 **The stage still fails,** and was not loosened. In one idle replica 48 MiB of the resident heap were pages of zeros, and 61 were not. The zeros are most likely parts of huge pages that were never written, which mimalloc does not purge since it never freed them.
-In a smaller trial, a replica with `MIMALLOC_ALLOW_THP=0` kept 37 MiB where it otherwise kept 97. What that costs a busy replica was not measured. The threads' caches of blocks may pin pages too.
+In a smaller trial, a replica with `MIMALLOC_ALLOW_THP=0` kept 37 MiB where it otherwise kept 97. The threads' caches of blocks may pin pages too.
+
+Huge pages stay on, because turning them off costs about 7% of all CPU. The release ran both ways at once, on eight cores each, four times with the cores swapped in turn. Without them it did 0.91 to 0.95 as many `SET`s a CPU-second, 0.86 to 0.94 as many gets, 0.86 to 1.04 of the wallet mix, 0.91 to 1.04 of the transfers and 0.87 to 0.98 of the payments.
+Whether the stage passes without them was not tried.
 
 ## Reusing the last block first
 
