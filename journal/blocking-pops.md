@@ -28,7 +28,7 @@ Only the last was built. Figures are for the dev profile and f = 1 on loopback, 
 | 1,000 on 1,000 keys | 7.0% to 7.4% | 8% | 0 |
 
 So the aim of 5% is met for shared keys, and missed in this build for a key each. Of that, the client's thread takes 3.7%, the thread that starts the reads 2.4%, and each other thread's heartbeat 0.3%.
-No release build was measured. That of 0.4.1 took 4.3% to 4.7% to serve the same reads as pipelined `GET`s, so it will be near the aim, and cheaper gets are the way to pass it.
+The release build of 7b681c58, at f = 3 on an idle machine, took 5.0%, 4.7% and 4.5% in three spans of 10 s with 1,000 waiters on 1,000 keys, and 1.2% with none. So it just meets the aim.
 Replacing the lookout's ordered tables by a queue made it simpler and no cheaper. A gateway whose waiters arrive together can enter itself in the roster of homes, which is one write.
 
 From a push's reply through another gateway, a waiter was answered in a median of 47 to 56 ms, and at worst in 94 ms, over 90 tries. A thousand waiters on one key were all answered 77 ms after one push of 1,000.

@@ -127,3 +127,5 @@ No test now allows a loss or a wrong answer that it ruled out before. These test
 - Races as deep as [the hot update that counted twice](bugs/placeholder-waits-for-consent.md). Random faults missed that one even with its fix taken out, and only a staged run met it.
 
 The tester's loads are not in the repository, except for the two new stages.
+
+The 22 scripts of 0.4.1's known wrong answers were also run three times each on 7b681c58, which has the release's code. All 66 runs passed.
