@@ -92,12 +92,15 @@ pub struct Rotator {
     /// What the cluster has, or is to be given.
     eras: Eras,
     seen: Seen,
-    /// The charter that it was opened with.
-    record: Option<Charter>,
+    /// The charters that the owner had recorded.
+    records: Vec<Charter>,
     /// The last charter that said all that it had seen.
     kept: Option<(Charter, EraCertificate)>,
     /// Whether its charter is one that the cluster has had, and not just the one that it was opened with.
     has_delivered: bool,
+    /// Whether it has found the namespace open. Until then the servers' charter may be from restored disks, and must
+    /// not pass for the owner's latest.
+    has_found_open: bool,
 }
 
 impl Rotator {
@@ -116,17 +119,25 @@ impl Rotator {
             client: Client::new(map, &owner.own_access(), options)?,
             eras: Eras::new(owner.namespace()),
             seen: Seen::default(),
-            record: None,
+            records: Vec::new(),
             kept: None,
             has_delivered: false,
+            has_found_open: false,
         };
-        if let Some(known) = known {
-            let verified = rotator.verify(known.clone()).ok_or(OpenError::ForeignCharter)?;
-            let charter = verified.charter().inspect(|charter| rotator.seen.add(charter));
-            rotator.record.clone_from(&charter);
-            rotator.kept = charter.zip(Some(known.clone()));
-        }
+        known.map(|known| rotator.recall(known)).transpose()?;
         Ok(rotator)
+    }
+
+    /// Adds a certificate to the one that it was opened with, if the owner has kept several. Call it before any step.
+    pub fn recall(&mut self, known: &EraCertificate) -> Result<(), OpenError> {
+        let verified = self.verify(known.clone()).ok_or(OpenError::ForeignCharter)?;
+        let Some(charter) = verified.charter() else { return Ok(()) };
+        self.seen.add(&charter);
+        if self.records.iter().all(|it| it.precedence() < charter.precedence()) {
+            self.kept = Some((charter.clone(), known.clone()));
+        }
+        self.records.push(charter);
+        Ok(())
     }
 
     /// The latest charter that it knows.
@@ -136,7 +147,8 @@ impl Rotator {
     }
 
     /// The same, with the owner's signature. There is none before the first revocation or rotation. After a restore
-    /// it stays the erased one, until [`reopen`](Self::reopen) has repeated that.
+    /// it stays the erased one, until [`reopen`](Self::reopen) has repeated that. It is never one that the rotator has
+    /// only learned from a closed namespace.
     pub fn certificate(&self) -> Option<&EraCertificate> {
         self.kept.as_ref().map(|(_, certificate)| certificate)
     }
@@ -152,6 +164,8 @@ impl Rotator {
             if !self.eras.unanswered().is_empty() {
                 return Err(RotationError::Closed);
             }
+            self.has_found_open = true;
+            self.keep_charter();
             match self.repeat_erased() {
                 Err(RotationError::Overtaken) => {}
                 repeated => return repeated.map(|()| self.charter()),
@@ -215,14 +229,20 @@ impl Rotator {
         if self.eras.certificates().any(|known| *known == certificate) {
             return;
         }
-        let Some(verified) = self.verify(certificate.clone()) else { return };
-        if let Some(charter) = verified.charter() {
-            self.seen.add(&charter);
-            if self.seen.is_said_by(&charter) {
-                self.kept = Some((charter, certificate));
-            }
-        }
+        let Some(verified) = self.verify(certificate) else { return };
+        verified.charter().inspect(|charter| self.seen.add(charter));
         self.eras.learn(verified);
+        self.keep_charter();
+    }
+
+    fn keep_charter(&mut self) {
+        let charter = self.eras.charter();
+        if self.has_found_open
+            && self.seen.is_said_by(charter)
+            && let Some(signed) = self.eras.signed_charter()
+        {
+            self.kept = Some((charter.clone(), signed.clone()));
+        }
     }
 
     /// Publishes what `edit` makes of the latest charter, and starts over if another copy was first.

@@ -15,11 +15,12 @@ use quorate_protocol::time::Now;
 use serde::Serialize;
 
 use crate::output::{note, say, table};
-use crate::rotate;
+use crate::rotation_record::Records;
 
 /// The kinds of the list's lines. Release 0.1.0 wrote only `ISSUED`, which has a key and no terms.
 const ISSUED: &str = "issued";
 const GRANTED: &str = "granted";
+const REVOKING: &str = "revoking";
 const REVOKED: &str = "revoked";
 
 /// What the owner's machine knows of one credential.
@@ -27,6 +28,8 @@ const REVOKED: &str = "revoked";
 pub(crate) struct Entry {
     grant: Option<Grant>,
     label: Option<String>,
+    /// Whether a `revoke` has begun, even if that failed.
+    is_distrusted: bool,
     is_revoked: bool,
     /// Whether the data key has been rotated, and this credential was not given the new one.
     lacks_data_key: bool,
@@ -58,12 +61,30 @@ pub(crate) fn record_grant(owner_file: &Path, access: &Access, label: &str) -> a
     append(owner_file, &public_line(GRANTED, &(&access.credential.grant.body, label)))
 }
 
+/// Call it before any server is told, since a restore can erase what a failed command has done.
+pub(crate) fn record_attempts(
+    owner_file: &Path,
+    owner: &Owner,
+    keys: &[PublicKey],
+) -> anyhow::Result<()> {
+    record_holders(owner_file, REVOKING, owner, keys)
+}
+
 pub(crate) fn record_revocations(
     owner_file: &Path,
     owner: &Owner,
     keys: &[PublicKey],
 ) -> anyhow::Result<()> {
-    let line = |&key| public_line(REVOKED, &Holder { namespace: owner.namespace(), key });
+    record_holders(owner_file, REVOKED, owner, keys)
+}
+
+fn record_holders(
+    owner_file: &Path,
+    kind: &str,
+    owner: &Owner,
+    keys: &[PublicKey],
+) -> anyhow::Result<()> {
+    let line = |&key| public_line(kind, &Holder { namespace: owner.namespace(), key });
     append(owner_file, &String::from_iter(keys.iter().map(line)))
 }
 
@@ -82,9 +103,7 @@ pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<
     }
     let own = entries.into_iter().filter(|(holder, _)| holder.namespace == owner.namespace());
     let mut entries: BTreeMap<_, _> = own.map(|(holder, entry)| (holder.key, entry)).collect();
-    if let Some(charter) =
-        rotate::last_charter(owner_file).filter(|it| it.namespace == owner.namespace())
-    {
+    if let Some(charter) = Records::of(owner_file, owner).last_charter() {
         charter.listed.keys().for_each(|key| _ = entries.entry(*key).or_default());
         for (key, entry) in &mut entries {
             entry.is_revoked |= charter.has_revoked(key);
@@ -94,10 +113,11 @@ pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<
     Ok(entries)
 }
 
-/// Those of them that are revoked, if the list can be read.
+/// Those of them that the owner has revoked or tried to revoke, if the list can be read.
 pub(crate) fn revoked(owner_file: &Path, owner: &Owner) -> impl Iterator<Item = PublicKey> {
     let entries = read(owner_file, owner).inspect_err(|error| note(format_args!("{error:#}")));
-    entries.into_iter().flatten().filter_map(|(key, entry)| entry.is_revoked.then_some(key))
+    let entries = entries.into_iter().flatten();
+    entries.filter_map(|(key, it)| (it.is_revoked || it.is_distrusted).then_some(key))
 }
 
 /// Those of them that have expired, and have yet to be revoked.
@@ -120,6 +140,8 @@ fn add_line(entries: &mut BTreeMap<Holder, Entry>, line: &str) {
         (entry.grant, entry.label) = (Some(grant), Some(label));
     } else if let Ok(holder) = parse_public_line(REVOKED, line) {
         entries.entry(holder).or_default().is_revoked = true;
+    } else if let Ok(holder) = parse_public_line(REVOKING, line) {
+        entries.entry(holder).or_default().is_distrusted = true;
     } else if let Ok(holder) = parse_public_line(ISSUED, line) {
         entries.entry(holder).or_default();
     }

@@ -21,6 +21,7 @@ mod names;
 mod namespace;
 mod output;
 mod rotate;
+mod rotation_record;
 mod status;
 mod times;
 

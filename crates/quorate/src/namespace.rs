@@ -13,6 +13,7 @@ use crate::exit::Exit;
 use crate::holders::Target;
 use crate::operator::{Home, quotas};
 use crate::output::{note, report_secret};
+use crate::rotation_record::Records;
 use crate::{issued, rotate, times};
 
 #[derive(Debug, clap::Subcommand)]
@@ -136,7 +137,8 @@ impl Command {
                 }
                 let key = access.key.public().to_string();
                 report_secret((&credential, global.json), json!({ "key": key }), key)?;
-                if rotate::last_charter(&owner).is_some_and(|it| it.members_only_from.is_some()) {
+                let recorded = Records::of(&owner, &issuer).last_charter();
+                if recorded.is_some_and(|it| it.members_only_from.is_some()) {
                     note("the data key has been rotated, so run `quorate namespace share` next");
                 }
             }

@@ -6,14 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use borsh::BorshDeserialize;
 use quorate_client::Options;
 use quorate_client::keys::Owner;
-use quorate_client::rotation::{
-    Charter, CharterError, Era, EraCertificate, RotationError, Rotator,
-};
-use quorate_files::read_public;
-use quorate_protocol::rotation::Decree;
+use quorate_client::rotation::{CharterError, Era, RotationError, Rotator};
 use serde_json::json;
 
 use crate::bulk::Progress;
@@ -22,68 +17,42 @@ use crate::holders::Target;
 use crate::issued;
 use crate::lock::{self, Lock};
 use crate::output::{count, note, report};
+use crate::rotation_record::{self, Records};
 
-/// The kinds of the rotation record, now and before 0.4.0.
-const RECORD_FILE: &str = "charter";
-const OLD_RECORD_FILE: &str = "rotation";
 const BOOKMARK_FILE: &str = "rotation-bookmark";
 const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
 /// For one key, which waits behind thousands of others.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 const LOCKED: &str = "another command is rotating this namespace's key";
-
-struct OldRecord(Decree);
-
-impl BorshDeserialize for OldRecord {
-    /// The first release put a place in the keys after the decree.
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let decree = Decree::deserialize_reader(reader)?;
-        io::copy(reader, &mut io::sink())?;
-        Ok(Self(decree))
-    }
-}
-
-/// Where the *rotation record* is: the last charter that this copy of the owner's file has seen. It outlives
-/// a restore of the disks.
-fn record_path(owner: &Path) -> PathBuf {
-    owner.with_added_extension("rotation")
-}
-
-/// The charter in that record, if it can be read.
-pub(crate) fn last_charter(owner: &Path) -> Option<Charter> {
-    recorded_charter(&record_path(owner))
-}
-
-fn recorded_charter(path: &Path) -> Option<Charter> {
-    read_record(path).ok()?.charter()
-}
-
-fn read_record(path: &Path) -> Result<EraCertificate, quorate_files::Error> {
-    let old = read_public(path, OLD_RECORD_FILE).map(|OldRecord(it)| EraCertificate::Decree(it));
-    old.or_else(|_| read_public(path, RECORD_FILE))
-}
+const UNOPENED: &str = "can't reopen the namespace. Every group must vote first";
 
 /// A rotator whose charters go to the rotation record.
-struct Session {
-    path: PathBuf,
+struct Session<'a> {
+    records: Records<'a>,
+    bookmark: PathBuf,
     rotator: Rotator,
 }
 
-impl Session {
-    fn open(owner: &Owner, target: &Target, global: &Global) -> anyhow::Result<Self> {
-        let path = record_path(&target.owner);
+impl<'a> Session<'a> {
+    fn open(owner: &'a Owner, target: &Target, global: &Global) -> anyhow::Result<Self> {
+        let records = Records::of(&target.owner, owner);
         // The cluster has the charter too, and a thief must be shut out whatever has become of this file.
-        let recorded = read_record(&path).inspect_err(|error| {
+        let recorded = records.read_own().inspect_err(|error| {
             if !error.is_not_found() {
                 note(format_args!("{error}. The cluster's record is used"));
             }
         });
-        let recorded = recorded.ok();
+        let opening = |path: &Path| format!("opening the namespace with {}", path.display());
         let options = Options { timeout: TIMEOUT, ..Options::default() };
-        let rotator = Rotator::open(owner, target.map(global)?, options, recorded.as_ref())
-            .with_context(|| format!("opening the namespace with {}", path.display()))?;
-        Ok(Self { path, rotator })
+        let mut rotator =
+            Rotator::open(owner, target.map(global)?, options, recorded.ok().as_ref())
+                .with_context(|| opening(&records.own))?;
+        for (path, other) in records.others() {
+            rotator.recall(&other).with_context(|| opening(path))?;
+        }
+        let bookmark = rotation_record::path(&target.owner).with_added_extension("bookmark");
+        Ok(Self { records, bookmark, rotator })
     }
 
     /// Takes a step, and records the charter even if the step fails.
@@ -92,21 +61,18 @@ impl Session {
         step: impl FnOnce(&mut Rotator) -> Result<T, RotationError>,
     ) -> Result<T, RotationError> {
         let outcome = step(&mut self.rotator);
-        // Another command may have recorded a later one meanwhile.
-        let is_news = recorded_charter(&self.path)
-            .is_none_or(|it| it.edition() < self.rotator.charter().edition());
-        if let Some(latest) = self.rotator.certificate().filter(|_| is_news)
-            && let Err(error) = quorate_files::write_public(&self.path, RECORD_FILE, latest)
-        {
+        if let Some(Err(error)) = self.rotator.certificate().map(|it| self.records.update(it)) {
             // The owner's file may be on a medium that can't be written, and a thief must still be shut out.
-            note(format_args!("can't update the rotation record: {error}"));
+            note(format_args!(
+                "can't update the rotation record ({error}), so give --keep to any later `reopen`"
+            ));
         }
         outcome
     }
 
     /// Encrypts again the keys that are left, and ends the rotation. Returns how many it covered.
     fn finish(&mut self, may_resume: bool) -> anyhow::Result<u64> {
-        let path = self.path.with_added_extension("bookmark");
+        let path = self.bookmark.clone();
         let start = quorate_files::read_public(&path, BOOKMARK_FILE).ok().filter(|_| may_resume);
         let (bar, mut saved_at) = (Progress::new(), Instant::now());
         // A log gets no progress bar, and a rotation can take hours.
@@ -147,6 +113,9 @@ pub(crate) fn revoke(
         Some(name) => target.holders(&owner, std::slice::from_ref(name))?,
         None => issued::expired(&target.owner, &owner)?,
     };
+    if let Err(error) = issued::record_attempts(&target.owner, &owner, &keys) {
+        note(format_args!("can't list the credential as revoked: {error:#}"));
+    }
     // It runs even for no key, since the record may list those of a run that did not finish.
     let revoked = Session::open(&owner, target, global)?.run(|rotator| rotator.revoke(&keys));
     revoked.context("the revocation is not complete; run this again")?;
@@ -163,7 +132,7 @@ pub(crate) fn revoke(
 
 /// It keeps two commands from encrypting the keys again, with one bookmark.
 fn try_lock(target: &Target) -> anyhow::Result<Option<Lock>> {
-    lock::take(&record_path(&target.owner).with_added_extension("lock"))
+    lock::take(&rotation_record::path(&target.owner).with_added_extension("lock"))
 }
 
 /// Waits for a command that has been overtaken to notice that.
@@ -186,17 +155,26 @@ pub(crate) fn reopen(
     let (owner, ref target) = target.load()?;
     let keep = target.holders(&owner, keep)?;
     let _lock = try_lock(target)?.context(LOCKED)?;
-    if keep.is_empty() && !keeps_all {
-        read_record(&record_path(&target.owner)).context(
-            "nothing was done, since only the rotation record shows whom the owner has shut out. \
-             Name the credentials to let in with --keep. If the data key was never rotated, add \
-             --keep-all instead",
-        )?;
-    }
     let mut session = Session::open(&owner, target, global)?;
+    if keep.is_empty() && !keeps_all {
+        ensure!(
+            session.rotator.certificate().is_some(),
+            "nothing was done, since only the rotation record shows whom the owner has shut out, and {} \
+             can't be read. Name the credentials to let in with --keep. If the data key was never \
+             rotated, add --keep-all instead",
+            session.records.own.display()
+        );
+        ensure!(
+            !session.run(Rotator::has_missed_a_charter).context(UNOPENED)?,
+            "nothing was done, since the rotation record is out of date: the servers have a rotation \
+             or a revocation that it lacks, and a later one may have been erased. Use the copy of the \
+             owner's file that has the latest record, or name the credentials to let in with --keep"
+        );
+    }
     session.rotator.recall_revoked(issued::revoked(&target.owner, &owner));
     let reopened = session.run(|rotator| rotator.reopen((!keep.is_empty()).then_some(&keep)));
-    reopened.context("can't reopen the namespace. Every group must vote first")?;
+    let is_crowded = matches!(reopened, Err(RotationError::Charter(CharterError::TooMany)));
+    reopened.context(if is_crowded { "run this again with --keep" } else { UNOPENED })?;
     note("the namespace is open. Now waiting until no erased write can return");
     let keys = session.finish(false)?;
     let Era(generation) = session.rotator.charter().keyring.current;

@@ -59,14 +59,15 @@ impl Seen {
         self.edition <= charter.edition()
             && self.reopened.keys().last() <= Some(&charter.last_reopened())
             && self.data_key() <= charter.keyring.current
-            && self.unrevoked(charter).is_empty()
+            && self.unrevoked(charter, false).is_empty()
     }
 
     /// The revocations that `last` lacks. A crowded charter forgets those that a rotation shuts out anyway.
-    fn unrevoked(&self, last: &Charter) -> Vec<PublicKey> {
+    fn unrevoked(&self, last: &Charter, will_rotate: bool) -> Vec<PublicKey> {
         let mut keys =
             Vec::from_iter(self.revoked.iter().copied().filter(|it| !last.has_revoked(it)));
-        if self.data_key() > Era::FIRST && last.listed.len() + keys.len() > MAX_LISTED / 2 {
+        let has_rotation = will_rotate || self.data_key() > Era::FIRST;
+        if has_rotation && last.listed.len() + keys.len() > MAX_LISTED / 2 {
             keys.retain(|key| last.share(key).is_some());
         }
         keys
@@ -81,8 +82,8 @@ impl Seen {
         era: Era,
         members: Option<&BTreeSet<PublicKey>>,
     ) -> Result<Charter, CharterError> {
-        let (mut next, unrevoked) =
-            (last.clone().reopen(self.reopened.clone()), self.unrevoked(last));
+        let unrevoked = self.unrevoked(last, members.is_some());
+        let mut next = last.clone().reopen(self.reopened.clone());
         let kept = &self.holders - &self.revoked;
         let left_out = last.members().filter(|key| !kept.contains(key));
         next.listed.extend(left_out.map(|key| (*key, Listing::LeftOut(era))));
@@ -136,14 +137,31 @@ impl Rotator {
         self.seen.revoked.extend(holders.into_iter().filter(|key| *key != own));
     }
 
+    /// Whether the namespace is closed, and the servers have a rotation or a revocation that is later than every
+    /// certificate which the rotator was opened with. Those then can't show whom the owner had shut out.
+    pub fn has_missed_a_charter(&mut self) -> Result<bool, RotationError> {
+        self.catch_up()?;
+        let charter = self.charter();
+        let has_missed = |record: &Charter| {
+            let mut revoked = charter.listed.keys().filter(|key| charter.has_revoked(key));
+            record.precedence() < charter.precedence()
+                && (record.keyring.current < charter.keyring.current
+                    || revoked.any(|key| !record.has_revoked(key)))
+        };
+        Ok(!self.eras.unanswered().is_empty() && self.records.iter().all(has_missed))
+    }
+
     /// Has the servers serve the namespace again after a restore or a salvage. It lets in only the owner and `keep`,
     /// or else whom the last known rotation kept. Either way it begins a rotation, since the restore may have erased
     /// the only charter that shows who had the data key. With neither, it lets in all who are not revoked.
+    /// It lists every revocation that it or a server knows of.
     ///
     /// Call [`finish`](Self::finish) next.
     pub fn reopen(&mut self, keep: Option<&[PublicKey]>) -> Result<(), RotationError> {
         loop {
             self.catch_up()?;
+            let unlisted = self.exchange_revocations(&[], &[])?;
+            self.recall_revoked(unlisted);
             let members = self.members_after_recovery(keep)?;
             let closed = self.eras.unanswered().clone();
             let published = self.publish_repeat(|seen, last, era| {
@@ -151,7 +169,9 @@ impl Rotator {
                 Ok(next.reopen(closed.into_iter().map(|recovery| (recovery, era))))
             });
             if !matches!(published, Err(RotationError::Overtaken)) {
-                return published.and_then(|()| self.latest().map(drop));
+                published?;
+                // A server shows only so many at once.
+                return self.list_revocations(BTreeSet::new());
             }
         }
     }
@@ -170,11 +190,16 @@ impl Rotator {
             }
             None if self.seen.data_key() > Era::FIRST => {
                 let holders = self.seen.holders.difference(&self.seen.revoked);
-                let record = self.record.as_ref().filter(|it| lacks_key_of(self.charter(), it));
-                let holders = holders.filter(|key| record.is_none_or(|it| it.allows(key, it.era)));
+                let is_lacking = |record: &&Charter| {
+                    let later = self.records.iter().filter(|it| it.edition() > record.edition());
+                    later.chain([self.charter()]).all(|it| lacks_key_of(it, record))
+                };
+                let erased = Vec::from_iter(self.records.iter().filter(is_lacking));
+                let holders = holders.filter(|key| erased.iter().all(|it| it.allows(key, it.era)));
                 let mut holders = Vec::from_iter(holders.copied().take(MAX_MEMBERS));
                 let ended = self.exchange_revocations(&[], &holders)?;
                 holders.retain(|key| !ended.contains(key));
+                self.recall_revoked(ended);
                 holders
             }
             None => return Ok(None),

@@ -25,6 +25,15 @@ impl Rotator {
         }
         let mut unlisted = self.exchange_revocations(holders, &[])?;
         unlisted.extend(holders);
+        self.list_revocations(unlisted)?;
+        if self.certificate().is_some() { self.shut_out() } else { Ok(()) }
+    }
+
+    /// Has the charter revoke `unlisted`, and then all whose revocations only servers have.
+    pub(super) fn list_revocations(
+        &mut self,
+        mut unlisted: BTreeSet<PublicKey>,
+    ) -> Result<(), RotationError> {
         loop {
             self.amend(|rotator| {
                 unlisted.retain(|key| !rotator.charter().has_revoked(key));
@@ -36,7 +45,7 @@ impl Rotator {
             })?;
             unlisted = self.exchange_revocations(&[], &[])?;
             if unlisted.is_empty() {
-                return if self.certificate().is_some() { self.shut_out() } else { Ok(()) };
+                return Ok(());
             }
         }
     }

@@ -112,6 +112,11 @@ impl Eras {
         &self.charter
     }
 
+    /// The same with its signature, unless the owner has signed none.
+    pub fn signed_charter(&self) -> Option<&EraCertificate> {
+        self.signed_charter.as_ref()
+    }
+
     /// A charter that a recovery has erased, if its era is above the latest charter's.
     pub fn erased(&self) -> Option<&EraCertificate> {
         self.erased.as_ref()

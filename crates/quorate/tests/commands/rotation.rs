@@ -8,6 +8,7 @@ mod forgotten;
 mod interrupted;
 mod lockout;
 mod owners;
+mod records;
 pub(crate) mod restores;
 mod returns;
 

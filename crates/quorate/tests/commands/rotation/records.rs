@@ -1,0 +1,136 @@
+//! `reopen` with a rotation record that is not the whole history.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use quorate_protocol::credential::Holder;
+use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::formats::era::MAX_LISTED;
+
+use super::restores::{copy, mark, restore, with_each_disk};
+use super::{OWNER, issue, latest};
+use crate::harness::Dev;
+
+const FILE: &str = "cluster/client/dev.owner";
+
+/// Starts a cluster with the credentials `kept` and `thief`, a `link` to the owner's file, and a `copy` of it.
+fn start() -> Dev {
+    let dev = Dev::start("--gateways 0");
+    ["kept", "thief"].iter().for_each(|it| drop(issue(&dev, it, "writer")));
+    dev.run("--config kept.toml put key saved").ok();
+    symlink(FILE, dev.path("link")).unwrap();
+    fs::copy(dev.path(FILE), dev.path("copy")).unwrap();
+    dev
+}
+
+fn restore_copies(dev: &mut Dev) {
+    with_each_disk(dev, |node| {
+        restore(node);
+        mark(node).ok();
+        copy(node);
+    });
+    dev.run("cluster restore --group 0").ok();
+}
+
+/// Rotates with the file that `first` names, and has a restore erase a rotation with `second` that leaves out the thief.
+fn erase_a_rotation([first, second]: [&str; 2]) -> Dev {
+    let mut dev = start();
+    dev.run(&format!("namespace rotate --owner {first} --keep kept thief")).ok();
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace rotate --owner {second} --keep kept")).ok();
+    restore_copies(&mut dev);
+    dev
+}
+
+#[track_caller]
+fn assert_left_out(dev: &Dev) {
+    dev.run("--config thief.toml get key").fails(2, "was not given it");
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+}
+
+#[test]
+fn a_refused_command_writes_no_rotation_record() {
+    let dev = erase_a_rotation([FILE, FILE]);
+    for refused in ["rotate --keep kept", "share kept", "revoke cluster/client/dev.credential"] {
+        dev.run(&format!("namespace {refused} --owner copy")).fails(3, "namespace reopen");
+    }
+    dev.run("namespace reopen --owner copy --keep cluster/client/dev.credential")
+        .fails(2, "has been revoked");
+    dev.run("namespace reopen --owner copy").fails(2, "Name the credentials to let in");
+    dev.run("namespace reopen --owner copy --keep kept").ok();
+    assert!(dev.path("copy.rotation").exists());
+    assert_left_out(&dev);
+}
+
+#[test]
+fn a_link_to_the_owners_file_shares_its_rotation_record() {
+    let dev = erase_a_rotation([FILE, "link"]);
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
+    assert_left_out(&dev);
+}
+
+/// Release 0.5.0 kept a record beside the name that it was given.
+#[test]
+fn a_rotation_record_beside_a_link_counts_and_is_kept_up_to_date() {
+    let dev = erase_a_rotation([FILE, "copy"]);
+    fs::rename(dev.path("copy.rotation"), dev.path("link.rotation")).unwrap();
+    dev.run("namespace reopen --owner link").ok();
+    assert_left_out(&dev);
+    let records = ["link", FILE].map(|it| fs::read(dev.path(&format!("{it}.rotation"))).unwrap());
+    assert_eq!(records[0], records[1]);
+}
+
+#[test]
+fn a_rotation_record_that_the_servers_show_to_be_out_of_date_lets_nobody_in() {
+    let mut dev = start();
+    dev.run("namespace rotate --owner copy --keep kept thief").ok();
+    dev.run(&format!("namespace rotate {OWNER} --keep kept thief")).ok();
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace rotate {OWNER} --keep kept")).ok();
+    restore_copies(&mut dev);
+    for _ in 0..2 {
+        dev.run("namespace reopen --owner copy").fails(2, "out of date");
+    }
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
+    dev.run("namespace reopen --owner copy").ok();
+    assert_left_out(&dev);
+}
+
+#[test]
+fn reopening_lists_a_revocation_that_only_the_servers_have() {
+    let mut dev = start();
+    with_each_disk(&mut dev, copy);
+    restore_copies(&mut dev);
+    dev.run("namespace revoke thief --owner copy").fails(3, "namespace reopen");
+    dev.run(&format!("namespace reopen {OWNER} --keep-all")).ok();
+    restore_copies(&mut dev);
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
+    dev.run("--config thief.toml get key").fails(2, "revoked");
+}
+
+#[test]
+fn reopening_lists_a_failed_revocation_that_a_second_restore_has_erased() {
+    let mut dev = start();
+    with_each_disk(&mut dev, copy);
+    restore_copies(&mut dev);
+    dev.run(&format!("namespace revoke thief {OWNER}")).fails(3, "namespace reopen");
+    restore_copies(&mut dev);
+    dev.run(&format!("namespace reopen {OWNER} --keep-all")).ok();
+    dev.run("--config thief.toml get key").fails(2, "revoked");
+}
+
+#[test]
+fn more_revocations_than_a_charter_lists_do_not_keep_a_namespace_closed() {
+    let dev = start();
+    let namespace = latest(&dev).namespace;
+    let line = |number: usize| {
+        let mut key = PublicKey([9; 32]);
+        key.0[..size_of::<usize>()].copy_from_slice(&number.to_le_bytes());
+        quorate_files::public_line("revoked", &Holder { namespace, key })
+    };
+    fs::write(dev.path("copy.issued"), String::from_iter((0..=MAX_LISTED).map(line))).unwrap();
+    dev.run("cluster restore --group 0").ok();
+    dev.run("namespace reopen --owner copy --keep-all").fails(2, "again with --keep");
+    dev.run("namespace reopen --owner copy --keep kept").ok();
+    assert_left_out(&dev);
+}

@@ -1,0 +1,28 @@
+# `reopen` let a thief back in, by three routes
+
+**Found by** a tester, a model, on real processes with no liar.
+
+**How it showed.** After a restore, a plain `namespace reopen` exited with 0, and a credential that the owner had shut out read and wrote.
+
+| Route | Cause | Fix |
+|---|---|---|
+| The owner had no record at hand, and first ran a command that was refused | Every step recorded its charter, even one that it had only learned from restored servers. `reopen` asked only whether a record existed | A rotator has no new certificate until it has found the namespace open. So the library's callers are covered too |
+| A rotation named the owner's file through a link, and `reopen` named the file | The record lay beside the name that was given | It lies beside the file. Those beside each link on the way count too, and are kept up to date |
+| `revoke` ran while the namespace was closed, and a second restore followed | Only the servers had the revocation, and `reopen` did not ask for it | `reopen` lists what the servers show, and `revoke` notes its intent in `OWNER_FILE.issued` before it tells any |
+
+**Options.** Resolving the link where the owner's file is loaded was one line. It lost, since it hid the records that 0.5.0 had left beside links, and since the lock then moved too.
+A link in a writable directory to a read-only medium would have stopped `rotate`. So the lock and the bookmark stay beside the name that is given, and two names act as two copies do.
+
+**The same kind elsewhere.**
+
+- A record that was provably out of date was taken. `reopen` now refuses if the restored servers have a rotation or a revocation that every record lacks.
+- A piped file keeps its record in the current directory, which a named file did not look at. It does now.
+- With more revocations in `OWNER_FILE.issued` than a charter lists, and no record, not even `--keep` could reopen. Its rotation now stands for them.
+- The guard did not see a refused `reopen --keep`, which planted a record as the other commands did.
+
+**What stays.** A record that 0.5.0 planted can't be told from a true one, nor can a record beside a link that the command is not given. A record that lacks only erased charters looks complete. `--keep` covers all three.
+If an outdated copy has reopened and rotated, the copy with the latest record must run `reopen` before any other command, which would take the newer rotation for the whole history.
+
+**The tests** are in `rotation::records`. Each failed with the program of 0.5.0. The mutants are `closed-charter-is-recorded` and `reopening-asks-no-server`.
+
+**The cost.** `reopen` takes a few more rounds. An owner whose record is out of date must now give `--keep`, as the manual already said.
