@@ -83,8 +83,6 @@ pub(super) struct Call {
     pub(super) deadline: Micros,
     /// How far a line that moves may put off the deadline of an update.
     pub(super) latest: Micros,
-    /// Whether it is [admitted](Operation::Admitted) once it has a place here.
-    pub(super) is_admitted: bool,
 }
 
 /// A call's place in the window.
@@ -217,7 +215,10 @@ impl Calls {
                 (lane.running, room) = (lane.running + 1, room - 1);
                 let is_sample =
                     !matches!(call.operation, Operation::Admitted(_) | Operation::Check);
-                if call.is_admitted && is_sample {
+                // A column's first keys keep their share of the client's limits until its last is prepared. If the
+                // last waited for those limits, the column would wait for itself.
+                let decider = &self.slots[call.slot].decider;
+                if is_sample && matches!(decider, Decider::Column(..) | Decider::Left) {
                     call.operation = Operation::Admitted(Box::new(call.operation));
                 }
                 self.slots[call.slot].permit = Some(Permit { group, is_sample });

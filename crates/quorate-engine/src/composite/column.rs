@@ -85,7 +85,7 @@ pub(super) async fn read_all<T: 'static>(
     state.borrow_mut().0.reserve_exact(reads.size_hint().0);
     for read in reads {
         let (taken, round) = &mut *state.borrow_mut();
-        handle.push(Decider::Reader(Rc::downgrade(&end), taken.len()), read, false);
+        handle.push(Decider::Reader(Rc::downgrade(&end), taken.len()), read);
         taken.push(None);
         round.add();
     }

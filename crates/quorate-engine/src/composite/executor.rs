@@ -651,18 +651,13 @@ impl Handle {
 
     /// The same, for a [hosted](crate::client::Write::hosted) write.
     pub(super) fn host(&self, id: Id, operation: Operation, decider: Decider) -> Started {
-        Started { shared: self.shared.clone(), slot: self.push(decider, (id, operation), false) }
+        Started { shared: self.shared.clone(), slot: self.push(decider, (id, operation)) }
     }
 
-    /// Starts a hosted write whose function and result are a `column`'s, and gives its slot. The client neither holds
-    /// it back nor refuses it if it `is_admitted`.
-    pub(super) fn start_in(
-        &self,
-        column: Rc<dyn Column>,
-        (id, write): (Id, Operation),
-        is_admitted: bool,
-    ) -> usize {
-        self.push(Decider::Column(column, id), (id, write), is_admitted)
+    /// Starts a hosted write whose function and result are a `column`'s, and gives its slot. Once it has a place in
+    /// the window, the client neither holds it back nor refuses it.
+    pub(super) fn start_in(&self, column: Rc<dyn Column>, (id, write): (Id, Operation)) -> usize {
+        self.push(Decider::Column(column, id), (id, write))
     }
 
     /// Takes a write that has yet to end out of its column. It gives up its turn when its key is next woken.
@@ -671,15 +666,10 @@ impl Handle {
         drop(column);
     }
 
-    pub(super) fn push(
-        &self,
-        decider: Decider,
-        (id, operation): (Id, Operation),
-        is_admitted: bool,
-    ) -> usize {
+    pub(super) fn push(&self, decider: Decider, (id, operation): (Id, Operation)) -> usize {
         let (&Self { deadline, latest, .. }, mut calls) = (self, self.shared.calls.borrow_mut());
         let slot = calls.open(decider);
-        calls.push(calls::Call { slot, id, operation, deadline, latest, is_admitted });
+        calls.push(calls::Call { slot, id, operation, deadline, latest });
         slot
     }
 

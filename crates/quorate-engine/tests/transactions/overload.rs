@@ -7,12 +7,12 @@ use std::task::{Context, Poll};
 use futures_util::FutureExt;
 use quorate_engine::client::Cause;
 use quorate_engine::composite::PATIENCE;
-use quorate_engine::envelope::Content;
+use quorate_engine::envelope::{Content, Space};
 use quorate_engine::error::Error;
 use quorate_engine::error::ErrorKind;
 use quorate_protocol::time::MILLISECOND;
 
-use crate::world::{Ask, Fate, World, declare};
+use crate::world::{Ask, Fate, World, declare, id};
 
 /// Has the cluster lock or tidy only as many keys as the result allows.
 fn limit(world: &mut World) -> Rc<Cell<usize>> {
@@ -176,4 +176,31 @@ fn a_caller_that_can_divide_its_transaction_is_refused_in_time_to_do_so() {
         calls.into_iter().filter_map(|call| call.now_or_never()?.err()).count()
     });
     assert!(refused[0] == 0 && refused[1] > 0, "{refused:?}");
+}
+
+/// The client's limits may be full of the attempt's own first prepares.
+#[test]
+fn a_lone_attempt_takes_its_usual_rounds_although_its_clients_limits_are_full() {
+    let rounds = [false, true].map(|is_jammed| {
+        let mut world = World::new();
+        world.is_jammed = is_jammed;
+        let client = world.client(true, PATIENCE);
+        let (result, rounds) = world.count_rounds(world.set(&client, "a b c", (1, None)));
+        result.map(|_| rounds).unwrap()
+    });
+    assert_eq!(rounds[0], rounds[1]);
+}
+
+#[test]
+fn a_wide_transaction_that_is_held_up_keeps_no_other_from_beginning() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.hold(|key, ask| key == id(Space::User, b"wide0") && ask == Ask::Lock);
+    let keys = Vec::from_iter((0..8000).map(|it| format!("wide{it}"))).join(" ");
+    let wide = world.set(&client, &keys, (1, None));
+    world.pass(50 * MILLISECOND);
+    let (payment, rounds) = world.count_rounds(world.set(&client, "a b", (1, None)));
+    assert!(payment.is_ok() && rounds < 10, "{payment:?} after {rounds} rounds");
+    world.heal();
+    world.wait(wide).unwrap();
 }

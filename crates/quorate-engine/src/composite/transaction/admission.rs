@@ -1,6 +1,6 @@
 //! Lets only so many of a client's transactions begin as the cluster can finish in time.
 //!
-//! Each takes a *place* for each of its keys, until it ends. The others wait in order with no entry or
+//! Each takes a *place* for each of its keys until it ends, but at most half of all places. The others wait in order with no entry or
 //! promise, and are refused once they could no longer finish.
 
 use std::collections::VecDeque;
@@ -122,8 +122,12 @@ impl Admission {
     }
 
     /// Transactions that `are_divisible` may always fill one attempt, since their callers make them smaller while they are slow.
+    fn limit(&self, are_divisible: bool) -> usize {
+        self.places.max(if are_divisible { MAX_MERGED_KEYS } else { 0 })
+    }
+
     fn is_full(&self, are_divisible: bool) -> bool {
-        self.taken >= self.places.max(if are_divisible { MAX_MERGED_KEYS } else { 0 })
+        self.taken >= self.limit(are_divisible)
     }
 
     /// If a crowd `waits_for_keys`, whoever is let in may first wait for another attempt.
@@ -153,11 +157,13 @@ pub(super) struct Places {
 impl Places {
     pub(super) async fn take(
         handle: &Handle,
-        count: usize,
+        keys: usize,
         term: Term,
         commitment: &Commitment,
     ) -> Result<Self, Error> {
         let is_divisible = handle.terms.is_divisible;
+        // A wide transaction leaves room for others beside it.
+        let count = keys.min(handle.with(|it| it.admission.limit(is_divisible)) / 2);
         let has_room = |it: &Admission| it.queue.is_empty() && !it.is_full(is_divisible);
         if handle.terms.has_priority || handle.with(|it| has_room(&it.admission)) {
             handle.with(|it| it.admission.taken += count);

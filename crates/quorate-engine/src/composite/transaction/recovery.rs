@@ -137,7 +137,7 @@ async fn unlock(
     let column = Rc::new(Unlocks { unlocking, wall, round, saved });
     for key in keys {
         let write = finishing(Write { above, takes_rubbish: true, ..Write::hosted() });
-        handle.start_in(column.clone(), (key, write), false);
+        handle.start_in(column.clone(), (key, write));
         column.round.borrow_mut().add();
     }
     poll_fn(|context| column.round.borrow_mut().poll(context)).await?;

@@ -42,8 +42,6 @@ pub(super) enum Keeping {
     Never,
     /// Other keys may be waiting for the place that the turn has in the executor's window.
     UnlessCongested,
-    /// The same, for keys that are known to fit there, and which the client does not hold back.
-    Together,
     /// It takes no place.
     Always,
 }
@@ -333,10 +331,7 @@ impl Turns {
         if keeping == Keeping::Always {
             write = Operation::Admitted(write.into());
         }
-        // Its first keys keep their places in the client's window until the last is prepared. So an attempt
-        // that is larger than that window would be refused for ever.
-        let is_admitted = terms.is_merged || keeping == Keeping::Together;
-        let slot = handle.start_in(self.clone(), (key.id, write), is_admitted);
+        let slot = handle.start_in(self.clone(), (key.id, write));
         key.writing = Some(Writing { slot, taken: None, is_answered: false });
     }
 
@@ -352,7 +347,7 @@ impl Turns {
         let is_locked_by_rival = found.lock().map(|lock| !is_own(lock));
         let keeps_turn = match keeping {
             Keeping::Never => false,
-            Keeping::UnlessCongested | Keeping::Together => !handle.is_congested(&key.id, 0),
+            Keeping::UnlessCongested => !handle.is_congested(&key.id, 0),
             Keeping::Always => true,
         };
         if !keeps_turn {

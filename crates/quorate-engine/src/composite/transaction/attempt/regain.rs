@@ -69,7 +69,7 @@ impl Owner {
             bytes += keys[id].bytes();
             bytes <= calls::BYTES
         });
-        let others = prepared().filter(|_| all_fit).map(|(id, _)| (*id, Keeping::Together));
+        let others = prepared().filter(|_| all_fit).map(|(id, _)| (*id, Keeping::UnlessCongested));
         let mut chosen = BTreeMap::from_iter(others);
         chosen.extend(busy.map(|id| (id, Keeping::Always)));
         chosen
