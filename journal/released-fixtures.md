@@ -48,3 +48,7 @@ The script used to stop a rotation by watching a left-out credential lose keys. 
 
 0.3.0 and 0.4.0 were built again for `importing` and `recovered`, and 0.4.0 for `restoring`. Their checkpoints had been tested only in hand-made copies of their formats.
 Before 0.3.0 a checkpoint has no versions, and an import refuses it with the advice to start anew. Cursors came with 0.4.0, and incremental backups with 0.2.0.
+
+## Release 0.5.0
+
+It has the ten archives of 0.4.1 again, in 5.2 MB. Its recoveries close the namespace, so the script reopens it, and `restoring` is left closed.

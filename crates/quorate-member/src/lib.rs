@@ -23,6 +23,8 @@ mod identity_note;
 mod log;
 mod orders;
 pub mod pass;
+#[cfg(test)]
+mod pinned;
 mod reservation;
 mod serve;
 mod session;

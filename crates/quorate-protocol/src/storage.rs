@@ -18,6 +18,10 @@ use crate::merkle::MAX_DEPTH;
 use crate::padding::padded;
 use crate::record::{Fingerprint, Key, MAX_NAME, Namespace, Proof};
 
+/// Names all that a store may hold, its notes included. A release refuses a store whose format it does not know, and
+/// takes anything else that it can't decode for damage. So every new encoding needs a new name.
+pub const FORMAT: &str = "log-4";
+
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
 

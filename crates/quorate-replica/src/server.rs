@@ -14,6 +14,7 @@ use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::Map;
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::Now;
+use quorate_store::BEFORE_STARTING_EMPTY;
 use tracing::{error, info, warn};
 
 use crate::checkers::Checkers;
@@ -118,7 +119,9 @@ pub fn serve_until<M: Machine>(
         short_runs = if start.elapsed() < SHORT_RUN { short_runs + 1 } else { 0 };
         if short_runs == MAX_SHORT_RUNS {
             let dir = &config.data_dir;
-            bail!("{damage}; repairs don't last, so check the disk, empty {dir:?} and start again");
+            bail!(
+                "{damage}; repairs don't last, so check the disk of {dir:?}. {BEFORE_STARTING_EMPTY}"
+            );
         }
         error!(cause = ?damage.to_string(), "the store is damaged; salvaging it, then merging from peers");
     }

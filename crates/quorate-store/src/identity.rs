@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use quorate_protocol::storage::FORMAT;
+
 use crate::OpenError;
 use crate::name::Name;
 
 const PREFIX: &str = "format-";
-const FORMAT: &str = "log-3";
-/// Every file of this format is also one of the present format.
-const PREVIOUS_FORMAT: &str = "log-2";
+/// Every file of these formats is also one of the present format.
+const COMPATIBLE_FORMATS: [&str; 3] = ["log-2", "log-3", FORMAT];
 const OLD_FORMAT: &str = "log-1";
 
 /// A new store's identity: its owner, and then random bits.
@@ -34,9 +35,7 @@ fn parse(dir: &Path, file: &str) -> Result<Option<u64>, OpenError> {
     let store = file.rsplit('-').next().and_then(|last| u64::from_str_radix(last, 16).ok());
     match (&file[PREFIX.len()..], store) {
         (OLD_FORMAT, _) => Ok(None),
-        (_, Some(store))
-            if [FORMAT, PREVIOUS_FORMAT].iter().any(|it| file_of(it, store) == file) =>
-        {
+        (_, Some(store)) if COMPATIBLE_FORMATS.iter().any(|it| file_of(it, store) == file) => {
             Ok(Some(store))
         }
         (found, _) => {

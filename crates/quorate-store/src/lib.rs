@@ -37,6 +37,10 @@ pub const BIRTH_FILE: &str = "birth";
 /// That file, until it is complete.
 pub const BIRTH_DRAFT: &str = "birth.new";
 
+/// Goes with any advice to give a store up, since the same fault may have hit the rest of its group.
+pub const BEFORE_STARTING_EMPTY: &str = "Before you start on an empty directory, see that `quorate cluster \
+    status` shows the group's other members as voting, and keep the old directory until this one votes too";
+
 /// How to open a store. Start from `Options::default()`.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -92,7 +96,10 @@ pub enum OpenError {
     #[error("the store in {0:?} is in use by another process")]
     Locked(PathBuf),
     /// Another version made it.
-    #[error("the store in {dir:?} has the format {found:?}, but this server reads {expected:?}")]
+    #[error(
+        "the store in {dir:?} has the format {found:?}, but this server reads {expected:?}; leave it as \
+         it is, and start the release that wrote it"
+    )]
     Format {
         /// The store's directory.
         dir: PathBuf,
@@ -102,7 +109,7 @@ pub enum OpenError {
         expected: &'static str,
     },
     /// The directory holds something else.
-    #[error("{0:?} is neither empty nor a store; choose another directory, or empty this one")]
+    #[error("{0:?} is neither empty nor a store; check data_dir. {BEFORE_STARTING_EMPTY}")]
     NotAStore(PathBuf),
     /// These files are not part of this store. No record or note was changed.
     #[error("{0:?} is not part of this store; move that out, and start again")]
@@ -110,7 +117,7 @@ pub enum OpenError {
     /// These files are not all from one store at one time. No record or note was changed.
     #[error(
         "{0:?} don't belong together, and the store can't tell which is the stray; if you know, move \
-         it out, and otherwise start on an empty directory and keep this one until that has caught up"
+         it out. {BEFORE_STARTING_EMPTY}"
     )]
     Mismatched(Vec<PathBuf>),
     /// A read gave an error, which may pass. Nothing was changed on its account. If it lasts, there

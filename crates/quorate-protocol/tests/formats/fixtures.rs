@@ -10,14 +10,19 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::credential::Role;
 use quorate_protocol::crypto::encode;
-use quorate_protocol::fact::Topic;
-use quorate_protocol::formats::ballot::Era;
-use quorate_protocol::formats::bounds::State;
+use quorate_protocol::fact::{Fact, Topic};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::bounds::{Horizon, State};
 use quorate_protocol::formats::era::{Holdup, Recovery};
+use quorate_protocol::formats::ledger::{Ledger, Switch};
 use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
+use quorate_protocol::formats::unsettled::Unsettled;
 use quorate_protocol::incarnation::{Condition, Remedy};
+use quorate_protocol::map::{NodeId, Phase};
 use quorate_protocol::offence::Offence;
+use quorate_protocol::quota::Terms;
 use quorate_protocol::status::Cause;
+use quorate_protocol::storage::FORMAT;
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request, VERSION, write_frame};
 use sha2::{Digest, Sha256};
 
@@ -36,9 +41,11 @@ fn pin(file: &str, entries: impl IntoIterator<Item = (&'static str, Vec<u8>)>) {
     pin_text(file, entries.into_iter().map(|(name, bytes)| line(name, &bytes)).collect());
 }
 
+/// The file of a store's format is written only once.
 fn pin_text(file: &str, actual: String) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(file);
-    if std::env::var_os("QUORATE_UPDATE_FIXTURES").is_some() {
+    let is_final = file.starts_with(FORMAT) && path.exists();
+    if std::env::var_os("QUORATE_UPDATE_FIXTURES").is_some() && !is_final {
         std::fs::write(&path, &actual).unwrap();
     }
     let pinned = std::fs::read_to_string(&path).unwrap();
@@ -135,4 +142,56 @@ fn certificates_are_pinned() {
 #[test]
 fn stored_facts_are_pinned() {
     pin("facts.txt", samples::facts().iter().map(|fact| ("fact", encode(fact))));
+}
+
+fn ledger() -> Ledger {
+    let ballot = |counter| Ballot::at(Era(2), counter);
+    Ledger {
+        condition: Condition::Unproven,
+        ceiling: ballot(1),
+        signed_ceiling: Some(samples::ceiling()),
+        signed_clock: 2,
+        watermark: ballot(3),
+        endorsed: ballot(4),
+        horizon: Horizon { ballot: ballot(5), clock: 6 },
+        ripe: ballot(7),
+        head_starts: messages::report().evidence.head_starts.unwrap(),
+        claimed: vec![(8, ballot(9))],
+        restored: ballot(10),
+        suspect_below: ballot(11),
+        accepted_in: vec![(NodeId(12), 13)],
+        is_restoring: true,
+        unsettled: Unsettled { since: 14, revoked_under: ballot(15) },
+        switch: Some(Switch { from: vec![NodeId(16)], lowest: ballot(17) }),
+    }
+}
+
+/// Which first bytes name a variant, whatever it holds.
+fn tags<T: BorshDeserialize>(name: &str) -> String {
+    let is_variant = |tag: &u8| {
+        let mut input = &[*tag, 0][..];
+        T::deserialize(&mut input).is_ok() || input.is_empty()
+    };
+    line(name, &Vec::from_iter((0..=u8::MAX).filter(is_variant)))
+}
+
+#[test]
+fn a_changed_note_needs_a_new_format() {
+    let values = [
+        ("ledger", encode(&ledger())),
+        ("certificates", encode(&messages::report().evidence.certificates)),
+        ("map", encode(samples::map(1).signed())),
+        ("draft", encode(&samples::draft())),
+    ];
+    let facts = samples::facts().into_iter().map(|it| ("fact", encode(&(it.topic(), it))));
+    let kinds = [
+        tags::<Fact>("facts"),
+        tags::<Phase>("phases"),
+        tags::<Terms>("terms"),
+        variants::<Topic>(),
+        variants::<Condition>(),
+        variants::<Role>(),
+    ];
+    let lines = values.into_iter().chain(facts).map(|(name, bytes)| line(name, &bytes));
+    pin_text(&format!("{FORMAT}.txt"), lines.chain(kinds).collect());
 }

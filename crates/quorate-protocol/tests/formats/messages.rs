@@ -63,7 +63,7 @@ fn bounds() -> Bounds {
     }
 }
 
-fn report() -> Report {
+pub fn report() -> Report {
     let stance = Stance { condition: Condition::Voting, bounds: bounds(), restored: BALLOT };
     let scope = Scope { members: vec![(NodeId(1), ceiling().body.signer)], slots: slots() };
     let endorsements = vec![(0, endorsement())];

@@ -13,6 +13,7 @@ use quorate_protocol::storage::Damaged;
 use super::appender::Appender;
 use super::live::Bits;
 use super::marks::Change;
+use super::segment::Segment;
 use super::state::State;
 use super::{Interrupted, Log, append, checksum};
 use crate::directory::Directory;
@@ -27,9 +28,9 @@ const ERASURES_SHARE: u64 = 16;
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Saved {
     /// Which of the [`BITMAPS`] it is.
-    is_second: bool,
+    pub is_second: bool,
     pub length: u64,
-    checksum: u32,
+    pub checksum: u32,
 }
 
 /// By each segment's number and salt.
@@ -47,6 +48,11 @@ impl Saved {
 }
 
 impl Bitmap {
+    pub fn of_segments<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Self {
+        let bits = |it: &Segment| ((it.name.number, it.name.salt), it.live.lock().bits());
+        Self(segments.into_iter().map(bits).collect())
+    }
+
     /// `None` if the file is missing, or is not the one that was saved.
     pub fn read(directory: &Directory, saved: Saved) -> io::Result<Option<Self>> {
         let (name, mut bytes) = (file_name(saved.is_second), Vec::new());
@@ -86,10 +92,8 @@ pub(super) fn save(log: &Log) -> Result<(), Interrupted> {
         (marks.erasures().len() as u64, marks.bitmap.is_some_and(|saved| !saved.is_second))
     });
     let segments = state.segments.read().order.clone();
-    let bits =
-        segments.into_iter().map(|it| ((it.name.number, it.name.salt), it.live.lock().bits()));
     let mut bytes = Vec::new();
-    append(&mut bytes, &Bitmap(bits.collect()));
+    append(&mut bytes, &Bitmap::of_segments(segments.iter().map(|it| &**it)));
     let (length, checksum) = (bytes.len() as u64, checksum(state.directory.store, &bytes));
 
     let file = log.take_turn(|appender| appender.create(file_name(is_second), length))?;

@@ -1,6 +1,10 @@
 //! An append-only log, which is also the change feed, and an index in memory.
 
 mod appender;
+#[cfg(test)]
+#[path = "../../tests/conformance/author.rs"]
+#[allow(dead_code)]
+mod author;
 mod bitmap;
 mod block;
 mod budget;
@@ -15,6 +19,8 @@ mod log1;
 mod marks;
 mod namespaces;
 mod parity;
+#[cfg(test)]
+mod pinned;
 mod presence;
 #[cfg(test)]
 mod races;

@@ -1,9 +1,5 @@
 //! Tests of reads that find a record just before compaction frees its space.
 
-#[path = "../../tests/conformance/author.rs"]
-#[allow(dead_code)]
-mod author;
-
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Acquire;
@@ -13,7 +9,7 @@ use quorate_protocol::storage::Commit;
 use quorate_protocol::storage::writes::{Change, Update, WriteStore};
 use tempfile::TempDir;
 
-use self::author::{Author, NAMESPACE, key};
+use super::author::{Author, NAMESPACE, key};
 use super::{State, Writer};
 use crate::Options;
 use crate::directory::Directory;

@@ -58,7 +58,8 @@ fn only_one_opens_a_store() {
 
 #[test]
 fn foreign_files_are_refused() {
-    for (file, cause) in [("format-log-3", "\"log-3\""), ("a.jpg", "nor a store")] {
+    let later = ("format-log-5-0000000000000001", "start the release that wrote it");
+    for (file, cause) in [("format-log-3", "\"log-3\""), later, ("a.jpg", "nor a store")] {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(file), "+").unwrap();
         let error = quorate_store::open(&dir, options()).err().unwrap().to_string();

@@ -63,7 +63,9 @@ fn no_commit_is_confirmed_in_a_segment_that_was_deleted_moved_or_replaced_by_a_c
 
 #[test]
 fn an_idle_store_notices_that_any_of_its_files_is_gone() {
-    let image = Image::fixture("log-3");
+    let upgraded = Image::fixture("log-3").restore();
+    drop(open(upgraded.path()));
+    let image = Image::of(upgraded.path());
     let needed = Vec::from_iter(image.0.keys().filter(|name| *name != Path::new(RESERVE)));
     assert!(needed.len() > 3 && needed.iter().any(|name| *name == Path::new("bitmap.0")));
     let stores = Vec::from_iter(needed.into_iter().map(|name| {

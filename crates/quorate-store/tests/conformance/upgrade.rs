@@ -22,7 +22,7 @@ fn a_released_store_opens_and_compaction_replaces_its_segments() {
     model.check(&store.reader);
     // The released build refuses any other format file than its own.
     assert!(!dir.path().join("format-log-1").exists());
-    assert!(Image::of(dir.path()).format_file().to_string_lossy().starts_with("format-log-3"));
+    assert!(Image::of(dir.path()).format_file().to_string_lossy().starts_with("format-log-4"));
 
     let mut author = Author::default();
     author.counter = 1000;

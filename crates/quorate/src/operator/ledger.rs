@@ -192,8 +192,8 @@ pub(super) fn refuse_removed_keys(home: &Home, map: &Map, draft: &MapBody) -> an
             if let Some(id) = earlier.node_with_key(&node.key) {
                 bail!(
                     "{:?} has the key of {:?}, which was removed after epoch {epoch}. A removed key \
-                     is never used again: give the server a new key with `quorate keygen`, and an \
-                     empty data_dir, and format it",
+                     is never used again: give the server a new key with `quorate keygen`, and a \
+                     new data_dir, and format it",
                     node.name,
                     earlier.nodes[&id].name,
                 );

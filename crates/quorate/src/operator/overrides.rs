@@ -362,8 +362,8 @@ pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
     let group = map.layouts().find_map(|layout| layout.group_with(node)).unwrap_or_default();
     if wait.need == Need::Salvage {
         let may_be_new = map.epoch() == 1 && wait.lost.len() >= map.quorum();
-        let unformatted = " If the cluster is new and was never formatted, stop each server, empty \
-             its data_dir, and run `quorate format`.";
+        let unformatted = " If the cluster is new and was never formatted, stop each server, move \
+             its data_dir aside, and run `quorate format`.";
         return format!(
             "more than f members have lost their disks, or were swapped in and have not merged. \
              Restart any that runs on the wrong data_dir, or whose volume is not mounted.{} Failing \

@@ -29,8 +29,12 @@ const COUNTERS: &str = "counter/";
 /// Starts the name of each key that a killed gateway's transactions were writing.
 const CRASHED: &str = "crashed/";
 /// The archives with unfinished writes, which a reader can export only while a writer is connected.
-const UNFINISHED: &[&str] =
-    &["9b5a03a/growing.tar.gz", "ee12be6/restoring.tar.gz", "35692f8/restoring.tar.gz"];
+const UNFINISHED: &[&str] = &[
+    "9b5a03a/growing.tar.gz",
+    "ee12be6/restoring.tar.gz",
+    "35692f8/restoring.tar.gz",
+    "8422bb8/restoring.tar.gz",
+];
 
 /// An unpacked archive, and its running servers.
 struct Site {
@@ -192,7 +196,9 @@ impl Site {
     }
 
     fn check_backup(&self) {
-        let trust = if self.path("backup/inventory").exists() {
+        let is_signed =
+            ["inventory", "step-0000000000"].map(|it| self.path("backup").join(it).exists());
+        let trust = if is_signed.contains(&true) {
             self.run("restore backup --identity backup.key").fails(2, "--signer");
             "--signer reader.credential"
         } else {
@@ -374,6 +380,25 @@ fn a_growing_cluster_of_the_fifth_release_upgrades_with_a_reboot() {
 #[test]
 fn a_group_of_the_fifth_release_that_was_replacing_a_server_upgrades() {
     let mut site = upgrade_in_place("35692f8/replacing.tar.gz");
+    fs::remove_file(site.path("server-1/replica.toml")).unwrap();
+    site.carry_on(1);
+}
+
+/// Its stores have the name `log-3` too, but their ledgers have one more field than the fifth release's.
+#[test]
+fn a_rotated_group_of_the_sixth_release_upgrades() {
+    let mut site = upgrade_in_place("8422bb8/rotated.tar.gz");
+    site.carry_on(site.generation());
+}
+
+#[test]
+fn a_growing_cluster_of_the_sixth_release_upgrades() {
+    upgrade_with_a_reboot("8422bb8/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_group_of_the_sixth_release_that_was_replacing_a_server_upgrades() {
+    let mut site = upgrade_in_place("8422bb8/replacing.tar.gz");
     fs::remove_file(site.path("server-1/replica.toml")).unwrap();
     site.carry_on(1);
 }

@@ -1,4 +1,4 @@
-//! Earlier formats read as tops, and the fixture that pins `log-3`. If that fails, the format needs a new version.
+//! Earlier formats read as tops, and the fixture of `log-3`.
 
 use std::path::Path;
 
@@ -23,7 +23,7 @@ fn records_of_earlier_formats_are_tops_and_mix_with_writes() {
         let mut store = open(dir.path());
         assert!(!store.damaged);
         model.check(&store.reader);
-        assert!(Image::of(dir.path()).format_file().to_string_lossy().starts_with("format-log-3"));
+        assert!(Image::of(dir.path()).format_file().to_string_lossy().starts_with("format-log-4"));
 
         // A record has no discard time, so only a write of its key frees it.
         let old = segments(dir.path());
@@ -83,6 +83,10 @@ fn version_3_still_opens() {
     model.check(&store.reader);
     let (name, sealed) = image.data_files().next().unwrap();
     assert!(Image::of(dir.path()).0[name] == *sealed, "the summary had to be rebuilt");
+    // The releases that wrote `log-3` refuse any other format file.
+    let renamed = image.format_file().to_string_lossy().replace("log-3", "log-4");
+    assert_eq!(Image::of(dir.path()).format_file(), Path::new(&renamed));
+    assert!(!dir.path().join(image.format_file()).exists());
 }
 
 #[test]

@@ -33,3 +33,8 @@ fn one_of_the_fifth_release_upgrades_in_place() {
 fn one_of_the_fifth_release_upgrades_with_a_reboot() {
     carry_on(upgrade_with_a_reboot(FIFTH));
 }
+
+#[test]
+fn one_of_the_sixth_release_upgrades() {
+    carry_on(upgrade_in_place("8422bb8/horizons.tar.gz"));
+}

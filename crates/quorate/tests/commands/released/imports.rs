@@ -37,3 +37,8 @@ fn those_of_the_fourth_release_resume() {
 fn those_of_the_fifth_release_resume() {
     resume("35692f8/importing.tar.gz");
 }
+
+#[test]
+fn those_of_the_sixth_release_resume() {
+    resume("8422bb8/importing.tar.gz");
+}

@@ -45,14 +45,40 @@ fn a_restore_of_the_fourth_release_that_waited_for_a_writer_ends() {
 }
 
 #[test]
+fn a_restored_and_salvaged_group_of_the_sixth_release_upgrades() {
+    carry_on_after_recoveries(upgrade_in_place("8422bb8/recovered.tar.gz"));
+}
+
+#[test]
+fn a_namespace_that_the_sixth_release_closed_stays_so_until_it_is_reopened() {
+    let mut site = Site::unpack("8422bb8/restoring.tar.gz");
+    site.keep_markers();
+    site.start();
+    site.run("cluster apply --timeout 60s").ok();
+    site.run("get first/0").fails(3, "is closed");
+    site.run(&format!("namespace reopen {OWNER}")).ok();
+    site.wait_until_healthy();
+    site.carry_on(1);
+}
+
+#[test]
 fn marked_copies_serve_nobody_until_their_restore_is_ended() {
-    let mut site = Site::unpack("35692f8/marked.tar.gz");
+    end_restore_of_marked_copies("35692f8/marked.tar.gz", "--keep-all");
+}
+
+#[test]
+fn so_do_those_of_the_sixth_release() {
+    end_restore_of_marked_copies("8422bb8/marked.tar.gz", "");
+}
+
+fn end_restore_of_marked_copies(archive: &str, keep: &str) {
+    let mut site = Site::unpack(archive);
     site.keep_markers();
     site.start();
     site.run("cluster apply --timeout 60s").ok();
     site.run("get first/0").fails(3, "no quorum");
     site.run("cluster restore --group 0").ok();
-    site.run(&format!("namespace reopen --keep-all {OWNER}")).ok();
+    site.run(&format!("namespace reopen {keep} {OWNER}")).ok();
     site.wait_until_healthy();
     site.carry_on(1);
 }

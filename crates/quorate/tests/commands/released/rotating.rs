@@ -41,3 +41,8 @@ fn one_of_the_fifth_release_is_finished_from_its_bookmark() {
     assert!(0.0 < bookmark.progress() && bookmark.progress() < 0.5, "{bookmark:?}");
     finish_and_carry_on(site);
 }
+
+#[test]
+fn one_of_the_sixth_release_is_finished() {
+    finish_and_carry_on(upgrade_in_place("8422bb8/rotating.tar.gz"));
+}

@@ -99,3 +99,8 @@ fn a_group_of_the_fourth_release_with_crashed_transactions_upgrades() {
 fn a_group_of_the_fifth_release_with_crashed_transactions_upgrades() {
     carry_on(upgrade_in_place("35692f8/transactions.tar.gz"));
 }
+
+#[test]
+fn a_group_of_the_sixth_release_with_crashed_transactions_upgrades() {
+    carry_on(upgrade_in_place("8422bb8/transactions.tar.gz"));
+}
