@@ -26,7 +26,7 @@ pub struct MultiGet {
     /// One of each for each read that has started.
     results: Vec<Result<Option<Vec<u8>>, Error>>,
     provenances: Vec<Option<Provenance>>,
-    /// The later reads of the keys whose first one succeeded.
+    /// The later reads of the keys that have a provenance, even those that held a collection.
     rereads: Option<Spawned<Vec<Seen>>>,
 }
 
@@ -112,7 +112,8 @@ impl Future for MultiGet {
         }
         if let Some(rereads) = &mut reads.rereads {
             let mut later = ready!(rereads.poll_unpin(context)).map(Vec::into_iter);
-            for result in reads.results.iter_mut().filter(|result| result.is_ok()) {
+            let each = reads.results.iter_mut().zip(&reads.provenances);
+            for (result, _) in each.filter(|(_, provenance)| provenance.is_some()) {
                 let seen = later.as_mut().map(|later| later.next().expect("it was read again"));
                 *result = seen.map_err(|error| error.clone()).and_then(|seen| string(seen.content));
             }

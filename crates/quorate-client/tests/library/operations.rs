@@ -441,3 +441,19 @@ fn a_settle_keeps_the_version_of_a_present_a_deleted_and_a_missing_key() -> Resu
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_multi_get_gives_each_key_its_own_value_beside_collections() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    client.execute(quorate_client::collections::Command::raw(["HSET", "hash", "a", "1"])).await?;
+    for name in ["ann", "bob", "eve"] {
+        client.put(name, name).await?;
+    }
+    let too_long = "x".repeat(MAX_NAME + 1);
+    let names = ["hash", "ann", &too_long, "bob", "absent", "hash", "eve"];
+    let alone = join_all(names.map(|name| client.get(name))).await;
+    assert_eq!(alone[3], Ok(some("bob")));
+    assert_eq!(client.multi_get(names).await, alone);
+    Ok(())
+}
