@@ -13,6 +13,7 @@ use quorate_protocol::time::{Micros, Now};
 
 use crate::client::{check_limits, micros, put};
 use crate::link::{Completion, Ended, Submission};
+use crate::lists::check_head;
 use crate::pending::{Finish, Pending};
 use crate::{Client, Error, Id, Provenance, Reason, Times};
 
@@ -47,11 +48,19 @@ impl Rewrite {
     }
 }
 
+/// Refuses the head of a long list, unless the key holds that one.
 fn rewritten(found: &Version, function: impl FnOnce(&mut Annotated) -> bool) -> Verdict {
+    let change = change_by(found, function);
+    let new = change.as_ref().and_then(|it| it.content.as_ref()).map(Content::borrowed);
+    check_head(new, found.content.as_ref().map(Content::borrowed))?;
+    Ok(change)
+}
+
+fn change_by(found: &Version, function: impl FnOnce(&mut Annotated) -> bool) -> Option<Change> {
     let content = found.content.as_ref().map(Content::owned);
     let mut key = Annotated { content, annotation: found.annotation.to_vec() };
     let writes = function(&mut key);
-    Ok(writes.then(|| Change { annotation: key.annotation.into(), ..key.content.into() }))
+    writes.then(|| Change { annotation: key.annotation.into(), ..key.content.into() })
 }
 
 impl Client {
@@ -104,13 +113,13 @@ impl Queue {
 
     /// Its result is the key's content.
     pub fn get(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
-        self.note((tag, Finish::content(name)), deadline, name, None, || Call::Get);
+        self.note((tag, Finish::content(name)), deadline, name, || Call::Get);
     }
 
     /// Its result is the key's content.
     pub fn settle(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
         let settle = || Update::settle(name).into();
-        self.note((tag, Finish::content(name)), deadline, name, None, settle);
+        self.note((tag, Finish::content(name)), deadline, name, settle);
     }
 
     /// Deletes the key if `content` is `None`. Its result is `None`.
@@ -121,8 +130,9 @@ impl Queue {
         name: &[u8],
         content: Option<Content<&[u8]>>,
     ) {
-        let value = content.map(|content| content.bytes);
-        self.note((tag, Finish::previous()), deadline, name, value, || put(name, content));
+        let bytes = check_head(content, None).and(check_limits(name, [content.map(|it| it.bytes)]));
+        let id = self.client.id(name);
+        self.note_checked((tag, Finish::previous()), deadline, id, bytes, || put(name, content));
     }
 
     /// Like [`Client::update_content`]. Its result is the content that it found.
@@ -197,7 +207,8 @@ impl Queue {
         self.note_update(tag, deadline, kind, Update::timed(name, kind.mode(), timed));
     }
 
-    /// An ordinary update, for a function that is also given the key's history.
+    /// An ordinary update, for a function that is also given the key's history. It may change a long list's head, so
+    /// its caller must have a [`Pager`](crate::Pager) admit that.
     #[doc(hidden)]
     pub fn rewrite_with_history(
         &mut self,
@@ -208,7 +219,7 @@ impl Queue {
     ) {
         let update = Update::new(name, Mode::Modify, move |found| {
             let mut history = found.history();
-            let change = rewritten(found, |key| function(key, &mut history))?;
+            let change = change_by(found, |key| function(key, &mut history));
             Ok(change.map(|change| change.noting(history, found)))
         });
         self.note_update(tag, deadline, Rewrite::Update, update);
@@ -259,16 +270,9 @@ impl Queue {
         waiter: (u64, Finish<Value>),
         deadline: Instant,
         name: &[u8],
-        value: Option<&[u8]>,
         call: impl FnOnce() -> Call,
     ) {
-        self.note_checked(
-            waiter,
-            deadline,
-            self.client.id(name),
-            check_limits(name, [value]),
-            call,
-        );
+        self.note_checked(waiter, deadline, self.client.id(name), check_limits(name, []), call);
     }
 
     /// `bytes` is the size of the operation's arguments, or the limit that they pass.

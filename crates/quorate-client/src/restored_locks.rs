@@ -2,12 +2,16 @@
 //!
 //! No status record lists such a lock, and servers can't tell it from a value. A writer's get ends it, so one writer
 //! scans the namespace once. A hidden note says which writer that is, and how far it has come.
+//!
+//! The same scan has each long list's anchor name the key that now holds it, and sweeps of pages wait for that.
 
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
-use std::{iter, thread};
+use std::{future, iter, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::try_join_all;
+use quorate_commands::List;
 use quorate_engine::composite::Note;
 use quorate_protocol::credential::Role;
 use quorate_protocol::crypto::encode;
@@ -15,13 +19,17 @@ use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::time::{Micros, Now, SECOND};
 
 use crate::link::lock;
-use crate::{Client, ScanPosition};
+use crate::{Client, Content, Entry, Error, Reason, ScanPosition};
 
 /// Another client takes over from one that has noted no progress for this long. Two scans at once do no harm.
 const LEASE: Micros = 600 * SECOND;
 const NOTE_EVERY: Duration = Duration::from_secs(30);
 /// The pause after a failure, and between looks at another client's progress.
 const REST: Duration = Duration::from_secs(5);
+/// How many anchors it mends at once.
+const ANCHORS_AT_ONCE: usize = 256;
+/// The pause between the looks of a call that waits for the search.
+const LOOK_EVERY: Micros = SECOND / 10;
 
 /// The value of the note.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -31,9 +39,19 @@ struct Progress {
     position: ScanPosition,
 }
 
-/// The last recovery for which the client has begun a search. Its thread ends once the client has been dropped.
+impl Progress {
+    fn is_over(&self) -> bool {
+        self.position.remaining().count() == 0
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct Search(Arc<Mutex<Option<Era>>>);
+pub(crate) struct Search {
+    /// The last recovery for which the client has begun one. Its thread ends once the client has been dropped.
+    wanted: Arc<Mutex<Option<Era>>>,
+    /// The last for which it knows that one is over.
+    ended: Mutex<Option<Era>>,
+}
 
 struct Searcher {
     /// It has sessions of its own, so that the scan keeps out of the way of other calls.
@@ -44,11 +62,45 @@ struct Searcher {
 }
 
 impl Client {
+    /// The era of the last restore or salvage that it knows of.
+    pub(crate) fn known_recovery(&self) -> Option<Era> {
+        self.eras().and_then(|it| it.last_recovery())
+    }
+
+    /// The last recovery, if there was any. It fails while the search after that goes on.
+    pub(crate) async fn searched_recovery(&self) -> Result<Option<Era>, Error> {
+        let last = self.known_recovery();
+        if let Some(era) = last.filter(|_| last > *lock(&self.search().ended)) {
+            let note =
+                self.spawner().amend_note(self.deadline(), Note::RestoredLocks(era), |_| None);
+            if !borsh::from_slice(&note.await?).is_ok_and(|it: Progress| it.is_over()) {
+                let cause = "the namespace's keys are still being read after a restore";
+                return Err(Error::NotApplied(Reason::Refused(cause.into())));
+            }
+            *lock(&self.search().ended) = last;
+        }
+        Ok(last)
+    }
+
+    /// Begins the search if one is due, and waits for its end, or for the timeout.
+    pub(crate) async fn await_search(&self) -> Result<(), Error> {
+        let deadline = self.deadline();
+        loop {
+            self.search_for_restored_locks();
+            let (searched, next) =
+                (self.searched_recovery().await, Now::read().steady + LOOK_EVERY);
+            if searched.is_ok() || next > deadline {
+                return searched.map(drop);
+            }
+            _ = self.spawner().wait_for_room(next, future::pending::<()>()).await;
+        }
+    }
+
     /// Begins the search in the background, unless it has done so since the last recovery.
     pub(crate) fn search_for_restored_locks(&self) {
-        let (Search(wanted), role) = (self.search(), self.access().credential.grant.body.role);
+        let (wanted, role) = (&self.search().wanted, self.access().credential.grant.body.role);
         let mut begun = lock(wanted);
-        let era = self.eras().and_then(|it| it.last_recovery());
+        let era = self.known_recovery();
         if let Some(era) = era.filter(|_| era > *begun && role == Role::Writer)
             && let Ok(client) = self.with_own_timeout().sibling()
         {
@@ -68,7 +120,7 @@ impl Searcher {
     fn run(self) {
         while self.is_wanted() {
             match self.note(None) {
-                Some(it) if it.position.remaining().count() == 0 => return,
+                Some(it) if it.is_over() => return,
                 Some(it) if it.searcher == self.id => self.scan_from(it.position),
                 _ => thread::sleep(REST),
             }
@@ -81,7 +133,7 @@ impl Searcher {
         let amend = move |old: &[u8]| {
             let old: Progress = borsh::from_slice(old).unwrap_or_default();
             let is_free = old.searcher == searcher || old.noted_at.abs_diff(noted_at) >= LEASE;
-            let is_due = is_free && old.position.remaining().count() > 0;
+            let is_due = is_free && !old.is_over();
             let position = reached.clone().unwrap_or(old.position);
             is_due.then(|| encode(&Progress { searcher, noted_at, position }).into())
         };
@@ -93,12 +145,22 @@ impl Searcher {
     /// Returns at the end of the namespace, or once it is no longer to go on.
     fn scan_from(&self, position: ScanPosition) {
         tracing::info!("looking for locks that a restore has brought back");
-        let mut scan = self.client.scan_from(position).heads_only().skip_unreadable();
+        let mut scan = self.client.scan_from(position).with_hidden_keys().skip_unreadable();
         loop {
             let until = Instant::now() + NOTE_EVERY;
             let mut entries = iter::from_fn(|| scan.wait_next()).take_while(|_| self.is_wanted());
-            let last = entries.find(|it| it.is_err() || until <= Instant::now());
-            if let Some(Err(error)) = last {
+            let mut heads = Vec::new();
+            let last = entries.find(|it| {
+                heads.extend(it.as_ref().ok().and_then(head_of));
+                if heads.len() == ANCHORS_AT_ONCE {
+                    self.name_owners(&mut heads);
+                }
+                it.is_err() || until <= Instant::now()
+            });
+            self.name_owners(&mut heads);
+            if !self.is_wanted() {
+                return;
+            } else if let Some(Err(error)) = last {
                 tracing::warn!(%error, "can't yet look for locks that a restore has brought back");
                 thread::sleep(REST);
             } else if self.note(Some(scan.position())).is_some_and(|it| it.searcher != self.id)
@@ -108,4 +170,22 @@ impl Searcher {
             }
         }
     }
+
+    /// Has the anchors name these keys, however long that takes, unless it is no longer to go on.
+    fn name_owners(&self, heads: &mut Vec<(u32, Vec<u8>)>) {
+        let name = |(slot, owner): &(u32, Vec<u8>)| self.client.name_owner(*slot, owner.clone());
+        while self.is_wanted()
+            && let Err(error) = pollster::block_on(try_join_all(heads.iter().map(name)))
+        {
+            tracing::warn!(%error, "can't yet note the long lists that a restore has brought back");
+            thread::sleep(REST);
+        }
+        heads.clear();
+    }
+}
+
+/// The slot and the name of a key that holds a long list.
+fn head_of(entry: &Entry) -> Option<(u32, Vec<u8>)> {
+    let content = Content { kind: entry.kind, deadline: None, bytes: &entry.value };
+    Some((List::slot_of(&content)?, entry.name.clone()))
 }

@@ -190,7 +190,7 @@ impl Scan {
         self
     }
 
-    /// Also gives the hidden keys of long lists, so that a test can count them.
+    /// Also gives the hidden keys of long lists, and only their heads.
     #[doc(hidden)]
     pub fn with_hidden_keys(mut self) -> Self {
         self.0.runtimes().for_each(|worker| worker.lists = Lists::Records);

@@ -229,7 +229,7 @@ impl Client {
     /// Looks for transactions that crashed clients have left, and finishes or aborts those that an
     /// earlier call also found, before it returns. Gateways do so once a second.
     /// It also begins to free some unused pages of long lists. After a restore or a salvage, it has every key read
-    /// once in the background, which ends the locks that came back. It does nothing for a reader.
+    /// once in the background, which ends the locks that came back. No page is freed until that is over. It does nothing for a reader.
     pub fn sweep(&self) -> Running<()> {
         self.sweep_some_lists();
         self.search_for_restored_locks();

@@ -139,6 +139,7 @@ impl Plan {
             }
         }
         let (is_urgent, mut is_finished) = (bytes > URGENT, true);
+        let mut spilled: usize = self.intentions.values().map(|it| it.bytes).sum();
         for key in changed {
             let is_new_owner =
                 slot_of(key).is_some_and(|slot| Some(slot) != key.old_slot || key.shares_slot);
@@ -152,7 +153,7 @@ impl Plan {
             let Some(list) = list.filter(|list| is_new_owner || list.is_due()) else { continue };
             let is_new = !self.intentions.contains_key(key.name);
             let new = || Intention { seed: rand::random(), ..Intention::default() };
-            let recovered = client.eras().and_then(|it| it.last_recovery()).unwrap_or_default();
+            let recovered = client.known_recovery().unwrap_or_default();
             let now = Edition { recovered, time: Now::read().wall };
             let plan = || {
                 let (mut intention, list, pages) = (new(), (key.name, list.clone()), Pages::new(0));
@@ -185,6 +186,7 @@ impl Plan {
             if !has_slack {
                 intention.tries = TRIES;
             }
+            spilled -= intention.bytes;
             match intention.carry_out(
                 (key.name, list),
                 (is_new_owner, is_urgent),
@@ -194,10 +196,13 @@ impl Plan {
                 Some(list) => content.bytes = list.encode().expect("it is not empty"),
                 None => is_finished = false,
             }
-        }
-        if self.intentions.values().map(|it| it.bytes).sum::<usize>() > MAX_SPILLED {
-            let limit = MAX_SPILLED >> 20;
-            return Err(Reason::Refused(format!("a transaction may rewrite {limit} MiB of lists")));
+            // Each list is spilled on the client's thread, so no more are once the limit has been passed.
+            spilled += intention.bytes;
+            if spilled > MAX_SPILLED {
+                let limit = MAX_SPILLED >> 20;
+                let cause = format!("a transaction may rewrite {limit} MiB of lists");
+                return Err(Reason::Refused(cause));
+            }
         }
         Ok(is_finished)
     }
@@ -261,5 +266,46 @@ impl Intention {
         self.pages = new.into_iter().map(|(page, _)| page).collect();
         self.tries += 1;
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_commands::{Data, convert};
+    use quorate_protocol::crypto::{Cluster, SecretKey};
+    use quorate_protocol::map::{Map, Node};
+    use quorate_protocol::placement::first_map;
+
+    use super::*;
+    use crate::keys::{Owner, Role};
+
+    #[test]
+    fn a_run_spills_no_further_list_once_it_has_passed_its_limit() {
+        let operator = SecretKey::from_seed([9; 32]);
+        let cluster = Cluster { operator: operator.public(), nonce: 0 };
+        let node = |at: u8| Node {
+            name: format!("s{at}"),
+            provider: format!("p{at}"),
+            address: format!("127.0.0.1:{}", at + 1),
+            key: SecretKey::from_seed([at; 32]).public(),
+        };
+        let map = Map::sign(first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap(), &operator);
+        let access = Owner::create(&cluster, &operator).unwrap().issue(Role::Writer, None);
+        // It dials nobody until it has a call.
+        let client = Client::new(map.unwrap(), &access, Default::default()).unwrap();
+
+        let list: Value = convert(Data::List(vec![vec![0; 1000]; 900]).encode().unwrap());
+        let mut keys = Vec::from_iter((0..100).map(|name| ([name], Some(list.clone()))));
+        let mut changed = Vec::from_iter(keys.iter_mut().map(|(name, content)| Changed {
+            name,
+            old_slot: None,
+            shares_slot: false,
+            content,
+        }));
+        let mut plan = Plan::default();
+        let ended =
+            plan.finish((&client, &Pages::new(0)), (&mut changed, true), &mut Records::new());
+        assert!(matches!(ended, Err(Reason::Refused(_))));
+        assert!(plan.intentions.len() <= MAX_SPILLED / 850_000 + 1, "{}", plan.intentions.len());
     }
 }

@@ -2,14 +2,20 @@
 //!
 //! No command frees a page, so a list that is overwritten by a blind put, or expires, or whose writer dies,
 //! needs no rule of its own. Any number of clients may sweep at once, and may stop at any point.
+//!
+//! A sweep trusts an anchor to name every key that has its slot. A restore can take either back without the other, so
+//! no page is freed until the [search](crate::restored_locks) has had each head named again.
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_commands::{Anchor, List, PageId};
+use quorate_engine::composite::{Mode, Update};
 use quorate_protocol::credential::Role;
+use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::time::{Micros, Now, SECOND};
 
 use super::{Record, exists, hidden, lock, slots};
+use crate::pending::Finish;
 use crate::{Client, Content, Declared, Error, Running};
 
 /// How many slots a step looks at, and how many of those at once.
@@ -49,10 +55,12 @@ fn content_of(anchor: &Anchor) -> Option<Content> {
 impl Client {
     /// Frees the space of all that has been removed from [long lists](crate::collections), before it
     /// returns, unless another sweep is doing that. [`sweep`](Self::sweep) does the same a little at a time.
+    /// After a restore or a salvage it waits until every key has been read once, and fails if that outlasts the timeout.
     pub fn sweep_lists(&self) -> Running<()> {
         let client = self.clone();
         Running::new(self.spawner().spawn(async move {
             let count = slots::count(&client).await?;
+            client.await_search().await?;
             client.sweep_slots(0..count).await
         }))
     }
@@ -98,17 +106,20 @@ impl Client {
 
     /// A slot that fails does not keep it from the others.
     async fn sweep_slots(&self, slots: impl IntoIterator<Item = u32>) -> Result<(), Error> {
-        let swept = stream::iter(slots).map(|slot| self.sweep_slot(slot));
+        let searched = self.searched_recovery().await?;
+        let swept = stream::iter(slots).map(|slot| self.sweep_slot(slot, searched));
         let all = swept.buffer_unordered(SLOTS_AT_ONCE).fold(Ok(()), async |all, one| all.and(one));
         all.await.map_err(Error::into_not_applied)
     }
 
-    async fn sweep_slot(&self, slot: u32) -> Result<(), Error> {
+    /// Anchors have been true since the recovery that has been `searched`.
+    async fn sweep_slot(&self, slot: u32, searched: Option<Era>) -> Result<(), Error> {
         let name = self.lists().name(Record::Anchor(slot));
         let Some(mut unused) = self.unused_pages(slot, &name).await? else { return Ok(()) };
         // A sweep that died has deleted one portion at most. Past that, another is ahead or the anchor lies.
         let mut empty_portions = 0;
         while empty_portions < 2
+            && self.known_recovery() == searched
             && let pages = Vec::from_iter(unused.by_ref().take(8 * DELETES_AT_ONCE))
             && !pages.is_empty()
         {
@@ -125,6 +136,21 @@ impl Client {
             self.update_content(&name, forget).await?;
         }
         Ok(())
+    }
+
+    /// Has the anchor of this slot name a key that holds one of its lists.
+    pub(crate) async fn name_owner(&self, slot: u32, owner: Vec<u8>) -> Result<(), Error> {
+        let name = self.lists().name(Record::Anchor(slot));
+        let update = Update::new(&name, Mode::Mend, move |found| {
+            let stored = found.content.as_ref().and_then(|it| Anchor::decode(&it.bytes));
+            let mut anchor = stored.unwrap_or_default();
+            Ok(anchor.owners.insert(owner.clone()).then(|| hidden(anchor.encode()).into()))
+        });
+        match self.start(&name, [], || (update.into(), Finish::wrote())).await {
+            // No sweep can read it either.
+            Err(error) if error.reason().is_unreadable_record() => Ok(()),
+            named => named.map(drop),
+        }
     }
 
     /// Returns whether it was there.

@@ -1,16 +1,19 @@
 //! Lists that have pages, on a real cluster.
 
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::task::Poll;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use pollster::block_on;
 use quorate_client::collections::{Command, Data, Execute, List, Reply};
 use quorate_client::{
-    Client, Content, Declared, Entry, Kind, Loader, MAX_VALUE, Pager, Reason, Transaction,
+    Annotated, Client, Content, Declared, Entry, Kind, Loader, MAX_VALUE, Pager, Reason, Rewrite,
+    Transaction,
 };
 use quorate_engine::composite::on_copies;
 
@@ -267,6 +270,39 @@ async fn no_call_stores_a_head_whose_pages_nothing_keeps() {
     client.update_content("k", |it| it.as_mut().unwrap().deadline = Some(8 << 50)).await.unwrap();
     assert!(whole(client, "k") == lines(250..500));
     assert_eq!(client.get_content("other").await, Ok(None));
+}
+
+#[test]
+fn no_call_of_a_queue_stores_a_head_whose_pages_nothing_keeps() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client();
+    run(client, List::new("k").push_back(lines(0..500)));
+    let old = client.get_content("k").wait().unwrap();
+    run(client, List::new("k").trim(250, -1));
+    let (mut queue, by) = (client.queue(), Instant::now() + PATIENCE);
+    for name in [&b"other"[..], b"k"] {
+        let [a, b, c, d] = [(); 4].map(|()| old.clone());
+        let set = |key: &mut Annotated, head: &Option<Content>| {
+            key.content.clone_from(head);
+            true
+        };
+        queue.put(0, by, name, old.as_ref().map(Content::borrowed));
+        queue.update(0, by, name, move |it| it.clone_from(&a));
+        queue.overwrite(0, by, name, 0, move || b.clone());
+        queue.rewrite(0, by, name, Rewrite::Update, move |key| set(key, &c));
+        queue.rewrite_timed(0, by, name, Rewrite::Update, move |key, _| set(key, &d));
+    }
+    // A key's own head may get a deadline.
+    queue.update(1, by, b"k", |it| it.as_mut().unwrap().deadline = Some(8 << 50));
+    block_on(poll_fn(|context| {
+        queue.poll(context.waker(), |tag, result| match tag {
+            0 => assert!(matches!(result.unwrap_err().reason(), Reason::Refused(_))),
+            _ => drop(result.unwrap()),
+        });
+        if queue.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    }));
+    assert!(whole(client, "k") == lines(250..500));
+    assert_eq!(client.get_content("other").wait(), Ok(None));
 }
 
 #[test]

@@ -64,6 +64,8 @@ pub enum Mode {
     Overwrite,
     /// All of it.
     Modify,
+    /// All of it. It puts right what a restore has left, and so goes on in a full namespace.
+    Mend,
     /// All of it, and only the annotation may change. It keeps the stamp, and goes on in a full namespace.
     Settle,
 }

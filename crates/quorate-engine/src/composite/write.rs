@@ -130,7 +130,7 @@ impl Writer {
         let (is_prompt, keeps_promise) = (!is_slow && !needs_consent, needs_consent);
         let plain = Write { is_prompt, keeps_promise, needs_consent, ..plain };
         let mut operation = Write { goal, bytes, takes_rubbish, longest_hold, ..plain }.into();
-        if mode == Mode::Settle {
+        if matches!(mode, Mode::Settle | Mode::Mend) {
             operation = Operation::Overdraw(Growth::Create, Box::new(operation));
         }
         if is_admitted { Operation::Admitted(Box::new(operation)) } else { operation }

@@ -1,12 +1,13 @@
 //! Long lists whose heads, anchors and pages are parted by a restore, a kill or a rename.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::time::Duration;
 
 use quorate::dev::NodeEntry;
 use quorate_client::collections::{Command, List};
-use quorate_client::{Client, Kind};
+use quorate_client::{Client, Kind, Scan};
 
 use crate::harness::{Background, Dev, eventually};
 use crate::rotation::restores::{copy, end_restore, restore, with_each_disk};
@@ -84,6 +85,50 @@ fn restoring_one_group_shows_no_list_the_elements_of_its_copy() {
     });
     end_restore(&dev, 0);
     check(&open(&dev), 24..48);
+}
+
+#[test]
+fn a_sweep_frees_no_page_of_a_list_that_a_restore_has_parted_from_its_anchor() {
+    rename_restore_and_sweep("none");
+}
+
+#[test]
+fn the_lists_of_a_full_namespace_are_kept_and_swept_after_a_restore_too() {
+    rename_restore_and_sweep("100B");
+}
+
+fn rename_restore_and_sweep(quota: &str) {
+    let mut dev = Dev::start("--groups 2 --gateways 0");
+    let client = open(&dev);
+    push(&client, 'a', 0..48);
+    with_each_disk(&mut dev, copy);
+    for [a, b] in (0..48).map(|pair| [format!("a{pair}"), format!("renamed{pair}")]) {
+        open(&dev).execute(Command::raw(["RENAME", &a, &b])).wait().unwrap();
+    }
+    let namespace = client.namespace();
+    drop(client);
+    dev.run(&format!("namespace quota {namespace} {quota}")).ok();
+    with_each_disk(&mut dev, |node| {
+        if node.group == 0 {
+            restore(node);
+        }
+    });
+    end_restore(&dev, 0);
+
+    let client = open(&dev);
+    let entries = |mut scan: Scan| {
+        let all = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+        BTreeMap::from_iter(all.map(|entry| (entry.name, entry.value)))
+    };
+    let whole = entries(client.scan());
+    assert!(whole.len() > 16);
+    client.sweep_lists().wait().unwrap();
+    assert!(entries(client.scan()) == whole);
+
+    whole.keys().for_each(|name| drop(client.delete(name).wait().unwrap()));
+    eventually("only the number of slots is left", || {
+        client.sweep_lists().wait().is_ok() && entries(client.scan().with_hidden_keys()).len() == 1
+    });
 }
 
 #[test]

@@ -16,7 +16,8 @@ use quorate_protocol::time::Micros;
 pub enum Note {
     /// Gateways list themselves in it.
     Roster,
-    /// It says how far the search has come for the locks that this era's restore or salvage has brought back.
+    /// It says how far the search has come for the locks and long lists that this era's restore or salvage has
+    /// brought back.
     RestoredLocks(Era),
 }
 
@@ -25,7 +26,7 @@ impl Note {
     fn name(self) -> Vec<u8> {
         match self {
             Self::Roster => b"roster".into(),
-            Self::RestoredLocks(Era(era)) => format!("locks {era}").into(),
+            Self::RestoredLocks(Era(era)) => format!("locks and lists {era}").into(),
         }
     }
 
