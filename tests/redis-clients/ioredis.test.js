@@ -23,3 +23,15 @@ test("a client of another database does not touch database 0", async (t) => {
   await assert.rejects(one.get("io:key"), /only database 0/);
   assert.equal(await zero.get("io:key"), "zero");
 });
+
+test("a transaction runs whole although the gateway has dropped its script", async (t) => {
+  const [shop, other] = [connect(t), connect(t)];
+  shop.defineCommand("debit", { numberOfKeys: 1, lua: "return redis.call('DECRBY', KEYS[1], 10)" });
+  await shop.mset("io:ann", 100, "io:bob", 0);
+  for (const paid of [10, 20]) {
+    const replies = await shop.multi().debit("io:ann").incrby("io:bob", 10).exec();
+    assert.deepEqual(replies, [[null, 100 - paid], [null, paid]]);
+    await other.script("FLUSH");
+  }
+  assert.deepEqual(await shop.mget("io:ann", "io:bob"), ["80", "20"]);
+});

@@ -1,8 +1,10 @@
 //! `EVAL` and its family. The `cache` keeps the compiled scripts, and what their [runs](crate::runs) have shown.
 
 mod cache;
+mod sent;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use quorate_commands::{check_keys, integer, is};
 use quorate_scripts::{Invocation, Script, Seed};
 
 use self::cache::{Cache, Habits};
+pub(crate) use self::sent::Sent;
 use crate::resp::{Reply, unknown_subcommand};
 use crate::users::{PackedPermit, Permit};
 
@@ -27,6 +30,8 @@ pub(crate) struct Scripts {
     cache: Cache,
     /// Its own, and those that other gateways have sent. Its callers are not shown them.
     hidden: Cache,
+    /// The bytes of those that connections [keep](Sent).
+    kept: Arc<AtomicUsize>,
 }
 
 /// Which of the four commands it is.
@@ -64,22 +69,29 @@ pub(crate) fn split_keys(arguments: &[Bytes]) -> Result<(&[Bytes], &[Bytes]), Re
     arguments[2..].split_at_checked(count).ok_or_else(too_many)
 }
 
-fn no_script() -> Reply {
+pub(crate) fn no_script() -> Reply {
     Reply::Error("NOSCRIPT No matching script.".into())
 }
 
 impl Scripts {
+    /// A new connection's part.
+    pub(crate) fn sent(&self) -> Sent {
+        Sent::new(self.kept.clone())
+    }
+
+    /// One that `is_queued` in a transaction may be among those that its connection has `sent`.
     pub(crate) fn parse(
         &self,
-        form: Form,
-        arguments: &[Bytes],
+        (form, arguments): (Form, &[Bytes]),
+        (sent, is_queued): (&mut Sent, bool),
         permit: Permit,
     ) -> Result<Eval, Reply> {
         let (keys, rest) = split_keys(arguments)?;
         check_keys(keys)?;
+        let own = || sent.find(&arguments[0]).filter(|_| is_queued);
         let (script, habits) = match form.by_digest {
-            true => self.cache.find(&arguments[0]).ok_or_else(no_script)?,
-            false => self.cache.add(&arguments[0], false)?,
+            true => self.cache.find(&arguments[0]).or_else(own).ok_or_else(no_script)?,
+            false => self.cache.add(&arguments[0], false).inspect(|it| sent.keep(it))?,
         };
         let is_read_only = form.is_read_only || script.is_read_only();
         let (keys, arguments, seed) = (keys.into(), rest.into(), rand::random());

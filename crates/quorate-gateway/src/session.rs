@@ -18,7 +18,7 @@ use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::resp::{Protocol, Reply, integer, ping, quote, unknown_subcommand};
-use crate::scripts::{Scripts, split_keys};
+use crate::scripts::{Eval, Form, Scripts, Sent, no_script, split_keys};
 use crate::transaction::Transaction;
 use crate::users::{self, DEFAULT_USER, Login, NOPERM, Rights, Users};
 
@@ -32,6 +32,7 @@ pub(crate) struct Session {
     /// Present while it is `authenticated`.
     login: Option<Login>,
     scripts: Arc<Scripts>,
+    sent: Sent,
     /// The gateway's connections.
     pub(crate) arrivals: Weak<Arrivals>,
     pub(crate) listings: Weak<Listings>,
@@ -45,6 +46,8 @@ pub(crate) struct Session {
     rights_at_multi: Option<Arc<Rights>>,
     /// Whether a command of the transaction has been refused, so that EXEC must fail.
     is_spoiled: bool,
+    /// Whether it names a script that this gateway does not know, so that EXEC must fail too.
+    lacks_script: bool,
     /// Whether phpredis may have raised that refusal. Its caller then never sends EXEC, and would take
     /// QUEUED for the success of each later command.
     may_be_stranded: bool,
@@ -71,6 +74,7 @@ impl Session {
             authenticated: login.is_some(),
             users,
             login,
+            sent: scripts.sent(),
             scripts,
             arrivals: Weak::new(),
             listings: Weak::new(),
@@ -80,6 +84,7 @@ impl Session {
             in_transaction: false,
             rights_at_multi: None,
             is_spoiled: false,
+            lacks_script: false,
             may_be_stranded: false,
             wants_other_database: false,
             wants_tracking: false,
@@ -224,6 +229,11 @@ impl Session {
         self.login.as_ref().expect("the command was admitted")
     }
 
+    fn parse_script(&mut self, form: Form, arguments: &[Bytes]) -> Result<Eval, Reply> {
+        let permit = self.login().permit();
+        self.scripts.parse((form, arguments), (&mut self.sent, self.in_transaction), permit)
+    }
+
     fn work<'a>(&mut self, command: &Command, arguments: &'a [Bytes]) -> Result<Work<'a>, Reply> {
         let each =
             |keys, action, gather| check_keys(keys).map(|()| Work::Each { keys, action, gather });
@@ -237,12 +247,8 @@ impl Session {
                 Err(error)
             }
             Handler::Session => self.begin(command.name, arguments).map(Work::Call),
-            Handler::Script(form) => Transaction::of_script(self.scripts.parse(
-                *form,
-                arguments,
-                self.login().permit(),
-            )?)
-            .map(|it| Work::Call(Call::Transact(it.into()))),
+            Handler::Script(form) => Transaction::of_script(self.parse_script(*form, arguments)?)
+                .map(|it| Work::Call(Call::Transact(it.into()))),
             Handler::Scripted => {
                 Transaction::of_script(self.scripts.calling(command.name, arguments))
                     .map(|it| Work::Call(Call::Transact(it.into())))
@@ -345,17 +351,19 @@ impl Session {
             Handler::Script(form) => {
                 let keys = split_keys(arguments).map(|(keys, _)| keys);
                 keys.iter().try_for_each(|keys| check_keys(*keys))?;
-                match self.scripts.parse(*form, arguments, self.login().permit()) {
+                match self.parse_script(*form, arguments) {
                     Ok(eval) => self.transaction.add_script(eval.into()),
-                    // phpredis would hide `NOSCRIPT`, and leave the connection inside `MULTI`.
-                    Err(Reply::Error(cause))
-                        if keys.is_ok()
-                            && form.by_digest
-                            && self.library.may_hide_errors(self.protocol) =>
-                    {
-                        return Err(self.library.unsupported(self.protocol, cause));
+                    // Another gateway may have loaded it. A command that got `NOSCRIPT` would be sent again by
+                    // ioredis, outside the transaction, and phpredis would hide that code even from `EXEC`.
+                    Err(reply) if keys.is_ok() && form.by_digest => {
+                        if self.library.may_hide_errors(self.protocol) {
+                            let cause = "this gateway does not know the script, so load it first";
+                            return Err(self.library.unsupported(self.protocol, cause));
+                        }
+                        self.lacks_script = true;
+                        self.transaction.add_reply(reply);
                     }
-                    // Redis might have compiled it, and another gateway may have loaded it.
+                    // Redis might have compiled it.
                     Err(reply) if keys.is_ok() => return Err(reply),
                     Err(reply) => self.transaction.add_reply(reply),
                 }
@@ -568,12 +576,14 @@ impl Session {
             return Err(Reply::error("EXEC without MULTI"));
         }
         let is_spoiled = self.is_spoiled || self.transaction.check_size().is_err();
-        let mut transaction = self.end_transaction();
+        let (lacks_script, mut transaction) = (self.lacks_script, self.end_transaction());
         transaction.must_resolve = self.library.may_hide_errors(self.protocol);
         if is_spoiled {
             return Err(Reply::Error(
                 "EXECABORT Transaction discarded because of previous errors.".into(),
             ));
+        } else if lacks_script {
+            return Err(self.library.exec_reply(transaction.queued().unwrap_or(0), no_script()));
         }
         Ok(Call::Transact(transaction.into()))
     }
@@ -601,7 +611,7 @@ impl Session {
 
     fn end_transaction(&mut self) -> Transaction {
         (self.in_transaction, self.is_spoiled, self.may_be_stranded) = (false, false, false);
-        self.rights_at_multi = None;
+        (self.lacks_script, self.rights_at_multi) = (false, None);
         std::mem::take(&mut self.transaction)
     }
 }

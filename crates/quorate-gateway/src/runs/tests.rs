@@ -32,7 +32,9 @@ fn job(arguments: &[&'static str]) -> Job {
     let resources = Resources::new(tokio::sync::watch::channel(clients.into()).1, &room);
     let form = Form { by_digest: false, is_read_only: false };
     let arguments = Vec::from_iter(arguments.iter().map(|&word| word.into()));
-    let eval = Scripts::default().parse(form, &arguments, Default::default()).unwrap();
+    let scripts = Scripts::default();
+    let eval = scripts.parse((form, &arguments), (&mut scripts.sent(), false), Default::default());
+    let eval = eval.unwrap();
     let transaction = Transaction::of_script(eval).unwrap();
     let keys = transaction.declare().unwrap();
     let (transaction, declared) = (transaction.into(), keys.len());

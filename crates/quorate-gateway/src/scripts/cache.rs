@@ -1,6 +1,6 @@
 //! The scripts that a gateway knows, by their digests.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use quorate_scripts::{Digest, Script, digest_of};
 use crate::resp::Reply;
 
 /// The most memory for the scripts of `SCRIPT LOAD`, and again for those of `EVAL`.
-const SHELF_BYTES: usize = 16 << 20;
+pub(super) const SHELF_BYTES: usize = 16 << 20;
 const OVERHEAD: usize = 256;
 
 pub(crate) type Entry = (Arc<Script>, Arc<Habits>);
@@ -29,6 +29,8 @@ pub(crate) struct Habits {
     /// Whether one has needed a large heap.
     pub(crate) is_large: Flag,
     last_duration: Mutex<Duration>,
+    /// How many connections [keep](super::Sent) it.
+    pub(super) keepers: AtomicUsize,
 }
 
 impl Habits {

@@ -44,12 +44,18 @@ async fn a_damaged_collection_fails_its_whole_transaction() {
 #[apply(both_modes)]
 async fn an_unknown_script_fails_its_whole_transaction() {
     let request = format!("MULTI|DECR payer|EVALSHA {:040} 1 payee|EXEC|GET payer", 0);
-    for (hello, code) in
-        [("CLIENT SETINFO LIB-NAME x", "-NOSCRIPT"), ("PING", "-UNSUPPORTED NOSCRIPT")]
-    {
+    for (hello, ending) in [
+        ("CLIENT SETINFO LIB-NAME x", "+QUEUED|-NOSCRIPT "),
+        ("CLIENT SETINFO LIB-NAME redis-rs", "+QUEUED|*2|-NOSCRIPT "),
+        ("PING", "-UNSUPPORTED "),
+    ] {
         let replies = Gateway::new().connect().ask(&format!("{hello}|{request}")).await;
-        assert!(replies.contains(&format!("|+OK|+QUEUED|{code} ")), "{replies}");
-        assert!(replies.contains("|-EXECABORT ") && replies.ends_with("|$-1|"), "{replies}");
+        assert!(replies.contains(&format!("|+OK|+QUEUED|{ending}")), "{replies}");
+        assert!(replies.ends_with("|$-1|"), "{replies}");
+        // ioredis sends a script again, outside its transaction, if its own reply has that word.
+        let own = replies.split('|').nth(3).unwrap();
+        assert!(!own.contains("NOSCRIPT"), "{replies}");
+        assert_eq!(own != "+QUEUED", replies.contains("|-EXECABORT "), "{replies}");
     }
 }
 
