@@ -13,6 +13,8 @@ use crate::{Cause, Error, disk, holds_secret, without_data};
 /// also has the line and the keys that are allowed.
 pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     let text = disk::read_text(path)?;
+    // Whoever can change a configuration can name a command for it to run.
+    disk::ensure_guarded(path, false)?;
     if text.trim_start().starts_with("quorate-") && !text.contains('=') {
         return Err(Cause::Toml("this is a key or map file, but TOML is needed".into()).at(path));
     }

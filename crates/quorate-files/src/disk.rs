@@ -5,7 +5,7 @@
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use tempfile::{NamedTempFile, TempPath};
@@ -16,6 +16,9 @@ use crate::{Cause, Error};
 
 pub(crate) const MAX_FILE: u64 = 16 << 20;
 pub(crate) const ALLOW_EXPOSED: &str = "QUORATE_ALLOW_EXPOSED_SECRETS";
+const OTHERS_READ: u32 = 0o004;
+const OTHERS_WRITE: u32 = 0o002;
+const OTHERS_ENTER: u32 = 0o001;
 
 /// Whether `path` is `-`, which stands for standard input or output.
 pub fn is_standard_stream(path: &Path) -> bool {
@@ -43,12 +46,30 @@ pub(crate) fn text_of(source: impl Read) -> Result<Zeroizing<String>, Cause> {
 
 /// Fails if the secret file `path` is open to every user, unless `QUORATE_ALLOW_EXPOSED_SECRETS` is 1.
 pub fn ensure_private(path: &Path) -> Result<(), Error> {
+    ensure_others_lack(path, (OTHERS_READ | OTHERS_WRITE, Cause::Exposed))
+}
+
+/// The same for a file that a user has written to say who may do what. It fails if every user can change that,
+/// or if it `has_secret` and every user can reach and read it.
+pub fn ensure_guarded(path: &Path, has_secret: bool) -> Result<(), Error> {
+    ensure_others_lack(path, (OTHERS_WRITE, Cause::Changeable))?;
+    // A pipe has no directory, and only its own mode guards it.
+    let real = path.canonicalize().unwrap_or_default();
+    let shuts_out = |it: &Path| it.metadata().is_ok_and(|it| it.mode() & OTHERS_ENTER == 0);
+    if has_secret && !real.ancestors().skip(1).any(shuts_out) {
+        ensure_private(path)
+    } else {
+        Ok(())
+    }
+}
+
+fn ensure_others_lack(path: &Path, (rights, cause): (u32, Cause)) -> Result<(), Error> {
     if is_standard_stream(path) {
         return Ok(());
     }
-    let mode = path.metadata().map_err(|error| Cause::Io(error).at(path))?.permissions().mode();
+    let mode = path.metadata().map_err(|error| Cause::Io(error).at(path))?.mode();
     let is_allowed = std::env::var_os(ALLOW_EXPOSED).is_some_and(|value| value == "1");
-    if mode & 0o006 == 0 || is_allowed { Ok(()) } else { Err(Cause::Exposed.at(path)) }
+    if mode & rights == 0 || is_allowed { Ok(()) } else { Err(cause.at(path)) }
 }
 
 /// Creates or replaces `path` atomically and durably. Anyone may read it.

@@ -42,6 +42,13 @@ pub enum Cause {
         crate::disk::ALLOW_EXPOSED
     )]
     Exposed,
+    /// The mode of a file of settings lets every user change them.
+    #[error(
+        "every user of this machine can change this file; run `chmod o-w` on it. If no other user \
+         can reach it, as in a container, you may set {}=1 instead",
+        crate::disk::ALLOW_EXPOSED
+    )]
+    Changeable,
     /// A secret's text stands where its path belongs.
     #[error("this is a secret's text; give the path of the file that holds the key, not the key")]
     SecretAsPath,

@@ -21,8 +21,8 @@ use zeroize::Zeroizing;
 
 pub use config::{command_words, load_toml, relative_to, resolve_secret};
 pub use disk::{
-    append, create_dir, create_private, ensure_private, is_standard_stream, read_text, remove,
-    rename_new, replace, spare_secret, sync_directory,
+    append, create_dir, create_private, ensure_guarded, ensure_private, is_standard_stream,
+    read_text, remove, rename_new, replace, spare_secret, sync_directory,
 };
 pub use error::{Cause, Error};
 use line::Secrecy;

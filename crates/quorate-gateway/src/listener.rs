@@ -11,7 +11,6 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use nix::libc::{TIOCOUTQ, c_int};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy, sink};
@@ -112,13 +111,19 @@ impl Listener {
         }
     }
 
-    /// Whether a connection waits. It asks the kernel, since the runtime may not know yet.
-    pub(crate) fn has_backlog(&self) -> bool {
-        let socket = match self {
+    pub(crate) fn descriptor(&self) -> BorrowedFd<'_> {
+        match self {
             Self::Tcp(listener) => listener.as_fd(),
             Self::Unix(listener, _) => listener.as_fd(),
-        };
-        poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
+        }
+    }
+
+    /// The stream of a connection that has been accepted from its descriptor.
+    pub(crate) fn stream(&self, socket: OwnedFd) -> io::Result<Stream> {
+        Ok(match self {
+            Self::Tcp(_) => Either::Left(TcpStream::from_std(socket.into())?),
+            Self::Unix(..) => Either::Right(UnixStream::from_std(socket.into())?),
+        })
     }
 
     pub(crate) fn address(&self) -> io::Result<Listen> {
@@ -155,7 +160,7 @@ pub(crate) fn source(stream: &Stream) -> io::Result<Source> {
     }
 }
 
-pub(crate) fn descriptor(stream: &Stream) -> BorrowedFd<'_> {
+fn descriptor(stream: &Stream) -> BorrowedFd<'_> {
     match stream {
         Either::Left(tcp) => tcp.as_fd(),
         Either::Right(unix) => unix.as_fd(),

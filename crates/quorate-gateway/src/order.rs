@@ -5,17 +5,20 @@
 //! that reaches it is not applied. The check runs inside the write's own update or transaction, so nothing
 //! can come between the two, and it can only refuse, so no clock can make an answer wrong.
 //!
-//! `cutoffs` is the rule and `arrivals` gives the times. `line` only spares refusals.
+//! `cutoffs` is the rule and `arrivals` gives the times, with `lobby` and `door` for new connections. `line` only spares refusals.
 
 mod arrivals;
 mod cutoffs;
+mod door;
 mod line;
+mod lobby;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::time::Micros;
 
-pub(crate) use self::arrivals::{Arrivals, Sender};
+pub(crate) use self::arrivals::{Arrivals, Sender, Succession};
 pub(crate) use self::cutoffs::{Cutoffs, Reach, Write};
+pub(crate) use self::door::Door;
 pub(crate) use self::line::{Blocker, Ticket};
 
 pub(crate) const SUPERSEDED: &str =

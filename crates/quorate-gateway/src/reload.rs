@@ -1,5 +1,6 @@
 //! Reads the gateway's files again on SIGHUP. Only the connections of a user that has gone are closed for it.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::ensure;
 use quorate_client::ClientConfig;
 use quorate_client::keys::Access;
 use quorate_protocol::map::MapError;
-use tokio::signal::unix::Signal;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
 use crate::clients::{Clients, probe};
@@ -26,11 +27,30 @@ pub(crate) fn load_config(path: &Path) -> anyhow::Result<ClientConfig> {
     Ok(ClientConfig { timeout_ms: config.timeout_ms.or(default), ..config })
 }
 
-/// Reads the credential. Its command may hang, so that runs on a thread which the gateway's exit does not wait for.
+/// A file may be a pipe or lie on a hung share, and a command may hang. So each is read on a thread of its own, which
+/// the gateway's exit does not wait for.
+async fn aside<T: Send + 'static>(
+    read: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let (sender, result) = oneshot::channel();
+    std::thread::Builder::new().spawn(move || _ = sender.send(read()))?;
+    result.await?
+}
+
+/// Reads the credential.
 pub(crate) async fn read_access(config: &ClientConfig) -> anyhow::Result<Access> {
-    let (config, (sender, access)) = (config.clone(), oneshot::channel());
-    std::thread::Builder::new().spawn(move || _ = sender.send(config.access()))?;
-    Ok(access.await??)
+    let config = config.clone();
+    aside(move || Ok(config.access()?)).await
+}
+
+/// SIGHUP, for each part of [`Files`] that is read by itself.
+pub(crate) struct Hangups([Signal; 3]);
+
+impl Hangups {
+    pub(crate) fn listen() -> io::Result<Self> {
+        let one = || signal(SignalKind::hangup());
+        Ok(Self([one()?, one()?, one()?]))
+    }
 }
 
 /// The files that a gateway reads, each with what it has in use.
@@ -45,45 +65,49 @@ pub(crate) struct Files<'a> {
 }
 
 impl Files<'_> {
-    /// Takes every file that can be used. Any other is logged, and its old contents stay.
-    pub(crate) async fn reload_on_each(&mut self, mut hangups: Signal) {
-        let mut is_signalled = false;
-        while std::mem::take(&mut is_signalled) || hangups.recv().await.is_some() {
-            if let Some((file, is_guarded)) = &self.users_file {
-                let (users, connections) = self.users;
-                let ended = file.read(*is_guarded).map(|new| users.replace(new));
-                logged(
-                    file.subject(),
-                    ended.map(|ids| ids.into_iter().for_each(|id| _ = connections.kill(id))),
-                );
-            }
-            if let Some(tls) = self.tls {
-                logged("TLS certificate", tls.reload());
-            }
-            logged("configuration", self.reload_config());
-            logged("map", self.reload_map());
-            let old = self.clients.borrow().clone();
-            let renewal = tokio::select! {
-                renewal = renewed(&self.config.1, &old) => renewal,
-                Some(()) = hangups.recv() => {
-                    is_signalled = true;
-                    continue;
-                }
-            };
-            match renewal {
-                Ok(Some(new)) => {
-                    self.clients.send_replace(Arc::new(new));
-                    tracing::info!("using the new credential");
-                }
-                Ok(None) => tracing::info!("the credential has not changed"),
-                Err(error) => logged("credential", Err(error)),
-            }
+    /// Takes every file that can be used. Any other is logged, and its old contents stay. One that blocks its
+    /// reader holds up no other.
+    pub(crate) async fn reload_on_each(&self, Hangups([users, tls, client]): Hangups) {
+        tokio::join!(self.reload_users(users), self.reload_tls(tls), self.reload_client(client));
+    }
+
+    async fn reload_users(&self, mut hangups: Signal) {
+        let (users, connections) = self.users;
+        while let (Some(()), Some((file, is_guarded))) =
+            (hangups.recv().await, self.users_file.clone())
+        {
+            let subject = file.subject();
+            let ended = aside(move || file.read(is_guarded)).await.map(|new| users.replace(new));
+            logged(
+                subject,
+                ended.map(|ids| ids.into_iter().for_each(|id| _ = connections.kill(id))),
+            );
         }
     }
 
-    fn reload_config(&mut self) -> anyhow::Result<()> {
-        let (path, config) = &mut self.config;
-        let new = load_config(path)?;
+    async fn reload_tls(&self, mut hangups: Signal) {
+        while let (Some(()), Some(tls)) = (hangups.recv().await, self.tls) {
+            logged("TLS certificate", aside(tls.reader()).await.map(|new| tls.replace(new)));
+        }
+    }
+
+    /// The configuration names the map and the credential. Another signal has it begin again.
+    async fn reload_client(&self, mut hangups: Signal) {
+        let (mut config, mut is_signalled) = (self.config.1.clone(), false);
+        while is_signalled || hangups.recv().await.is_some() {
+            let reload = async {
+                logged("configuration", self.reload_config(&mut config).await);
+                logged("map", self.reload_map(&config).await);
+                self.reload_credential(&config).await;
+            };
+            is_signalled =
+                tokio::select! { () = reload => false, Some(()) = hangups.recv() => true };
+        }
+    }
+
+    async fn reload_config(&self, config: &mut ClientConfig) -> anyhow::Result<()> {
+        let path = self.config.0.to_owned();
+        let new = aside(move || load_config(&path)).await?;
         ensure!(
             new.options() == config.options(),
             "a setting other than map_file, credential_file and credential_command has changed, which needs a restart"
@@ -93,15 +117,29 @@ impl Files<'_> {
     }
 
     /// Clients learn new maps from the servers, but not once all that they know have been replaced.
-    fn reload_map(&self) -> anyhow::Result<()> {
-        let (config, old) = (&self.config.1, self.clients.borrow().clone());
-        let map = match old.newest_map().advance(config.newest_map()?.signed().clone()) {
+    async fn reload_map(&self, config: &ClientConfig) -> anyhow::Result<()> {
+        let own = config.clone();
+        let read = aside(move || Ok(own.newest_map()?)).await?;
+        let old = self.clients.borrow().clone();
+        let map = match old.newest_map().advance(read.signed().clone()) {
             Err(MapError::Old(_)) => return Ok(()),
             newer => newer?,
         };
         let new = Clients::open(&map, &old.access, &config.options(), old.all.len())?;
         self.clients.send_replace(Arc::new(new));
         Ok(())
+    }
+
+    async fn reload_credential(&self, config: &ClientConfig) {
+        let old = self.clients.borrow().clone();
+        match renewed(config, &old).await {
+            Ok(Some(new)) => {
+                self.clients.send_replace(Arc::new(new));
+                tracing::info!("using the new credential");
+            }
+            Ok(None) => tracing::info!("the credential has not changed"),
+            Err(error) => logged("credential", Err(error)),
+        }
     }
 }
 

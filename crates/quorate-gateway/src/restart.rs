@@ -8,17 +8,35 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
+use nix::sys::signal::{SigSet, Signal};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
+use crate::order::Succession;
+
 /// If this is set, standard input is the listening socket. It gives [`Handover::since`] in microseconds.
 const VARIABLE: &str = "QUORATE_GATEWAY_RESTARTED_AT";
+/// It gives [`Handover::succession`].
+const SUCCESSION: &str = "QUORATE_GATEWAY_SUCCESSION";
 
 /// A listening socket on its way from one run to the next.
 pub(crate) struct Handover {
     pub(crate) socket: OwnedFd,
     /// When it last had its connections accepted, on the machine's monotonic clock.
     since: Duration,
+    /// Absent if the last run was of a release that left none.
+    pub(crate) succession: Option<Succession>,
+}
+
+/// The signals that a gateway lives through. They would end a new program until that has its handlers, so they are
+/// blocked in between, and wait.
+fn survived() -> SigSet {
+    SigSet::from_iter([Signal::SIGHUP, Signal::SIGUSR2])
+}
+
+/// Call it once those have handlers, on the thread that began the program.
+pub(crate) fn unblock_signals() -> io::Result<()> {
+    Ok(survived().thread_unblock()?)
 }
 
 fn uptime() -> Duration {
@@ -29,7 +47,7 @@ impl Handover {
     /// `since` is no later than the coming of any connection that waits in the socket.
     pub(crate) fn new(socket: OwnedFd, since: Instant) -> Self {
         let waited = since.elapsed();
-        Self { socket, since: uptime().saturating_sub(waited) }
+        Self { socket, since: uptime().saturating_sub(waited), succession: None }
     }
 
     /// What the last run has left, if this one is a restart.
@@ -40,7 +58,8 @@ impl Handover {
         let socket = io::stdin().as_fd().try_clone_to_owned()?;
         // A second descriptor would keep the address after a stop, and pass to the credential's command.
         rustix::stdio::dup2_stdin(std::fs::File::open("/dev/null")?)?;
-        Ok(Some(Self { socket, since: Duration::from_micros(micros) }))
+        let succession = env::var(SUCCESSION).ok().and_then(|it| Succession::parse(&it));
+        Ok(Some(Self { socket, since: Duration::from_micros(micros), succession }))
     }
 
     pub(crate) fn since(&self) -> Instant {
@@ -52,6 +71,10 @@ impl Handover {
         let mut words = env::args_os();
         let mut command = Command::new(words.next().unwrap_or_default());
         command.args(words).env(VARIABLE, self.since.as_micros().to_string());
-        command.stdin(self.socket).exec()
+        command.envs(self.succession.map(|it| (SUCCESSION, it.to_string())));
+        match survived().thread_block() {
+            Ok(()) => command.stdin(self.socket).exec(),
+            Err(error) => error.into(),
+        }
     }
 }

@@ -86,12 +86,18 @@ impl Tls {
         Ok(Self { chain: chain.into(), key: key.into(), acceptor: acceptor.into() })
     }
 
-    /// Reads the files again. After an error, the old certificate stays.
-    pub(crate) fn reload(&self) -> anyhow::Result<()> {
-        let (acceptor, certificates) = acceptor(&self.chain, &self.key)?;
-        check_dates(&certificates).with_context(|| self.chain.display().to_string())?;
+    /// A function that reads the files again, on any thread.
+    pub(crate) fn reader(&self) -> impl FnOnce() -> anyhow::Result<TlsAcceptor> + use<> {
+        let (chain, key) = (self.chain.clone(), self.key.clone());
+        move || {
+            let (acceptor, certificates) = acceptor(&chain, &key)?;
+            check_dates(&certificates).with_context(|| chain.display().to_string())?;
+            Ok(acceptor)
+        }
+    }
+
+    pub(crate) fn replace(&self, acceptor: TlsAcceptor) {
         *self.acceptor.lock().expect("never poisoned") = acceptor;
-        Ok(())
     }
 
     pub(crate) fn acceptor(&self) -> TlsAcceptor {
@@ -137,6 +143,7 @@ fn acceptor(
     let key = PrivateKeyDer::from_pem_slice(key_text.as_bytes())
         .ok()
         .with_context(|| format!("{}: expected a private key in PEM", key_path.display()))?;
+    quorate_files::ensure_guarded(key_path, true)?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
@@ -214,6 +221,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [chain, key] = ["chain", "key"].map(|name| directory.path().join(name));
         let pem = |label, body| format!("-----BEGIN {label}-----\n{body}\n-----END {label}-----\n");
+        quorate_files::create_private(&key, b"").unwrap();
         std::fs::write(&chain, pem("CERTIFICATE", VERSION_1)).unwrap();
         let args =
             Args { tls_cert: Some(chain), tls_key: Some(key.clone()), ..args("[::1]:0", None) };

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use futures_util::FutureExt;
 use futures_util::future::join;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
@@ -19,7 +18,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
-use tokio::task::coop::{consume_budget, unconstrained};
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
@@ -35,13 +34,13 @@ use crate::forward::{Agent, Homes, Origin, Settings};
 use crate::heartbeat::{Watch, pause_between};
 use crate::lease::Lease;
 use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
-use crate::listener::{Listener, Socket, Stream, await_delivery, descriptor, has_input, source};
+use crate::listener::{Listener, Socket, Stream, await_delivery, has_input, source};
 use crate::listing::Listings;
 use crate::metrics::Metrics;
-use crate::order::Arrivals;
+use crate::order::{Arrivals, Door, Sender};
 use crate::probe::{Probe, Readings};
-use crate::reload::{Files, load_config, read_access};
-use crate::restart::Handover;
+use crate::reload::{Files, Hangups, load_config, read_access};
+use crate::restart::{Handover, unblock_signals};
 use crate::security::{OwnUser, Security, Tls};
 use crate::threads::{self, Threads};
 use crate::window::InFlight;
@@ -68,8 +67,9 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     let inherited = Handover::inherit().context("can't take over the listening socket")?;
     let threads = Threads::new(args.threads)?;
     // A file may be replaced just after it has been read, so this comes first.
-    let hangups = threads.first().0.block_on(async { signal(SignalKind::hangup()) })?;
+    let hangups = threads.first().0.block_on(async { Hangups::listen() })?;
     let restarts = threads.first().0.block_on(async { signal(SignalKind::user_defined2()) })?;
+    unblock_signals()?;
     let security = Security::load(&args)?;
     let config = load_config(client_config)?;
     let descriptors =
@@ -85,7 +85,7 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     let handover = threads.first().0.block_on(serve(
         (client_config, &config),
         &args,
-        (security, [hangups, restarts]),
+        (security, hangups, restarts),
         (descriptors, inherited),
         (&threads, links.handle()),
     ))?;
@@ -96,7 +96,7 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
 async fn serve(
     (config_file, config): (&Path, &ClientConfig),
     args: &Args,
-    (security, [hangups, mut restarts]): (Security, [Signal; 2]),
+    (security, hangups, mut restarts): (Security, Hangups, Signal),
     (descriptors, inherited): (usize, Option<Handover>),
     (threads, links): (&Threads, &Handle),
 ) -> anyhow::Result<Option<Handover>> {
@@ -122,8 +122,9 @@ async fn serve(
     let forwarding =
         Settings { clients: clients.clone(), lease: lease.clone(), timeout: limit, nonce };
     let current = clients.clone();
-    let arrivals =
-        Arrivals::new(limit, || Now::read().wall, move || current.borrow().annotation_life());
+    let annotation_life = move || current.borrow().annotation_life();
+    let succession = inherited.as_ref().and_then(|it| it.succession);
+    let arrivals = Arrivals::succeeding(succession, limit, || Now::read().wall, annotation_life);
     let homes = Homes::new(forwarding, &mut registry);
     let metrics = Metrics::new(&mut registry);
     let shared = Arc::new(Shared {
@@ -184,7 +185,7 @@ async fn serve(
     tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
     let (tls, own_user) = (security.tls.as_ref(), security.own_user);
-    let mut files = Files {
+    let files = Files {
         config: (config_file, config.clone()),
         users_file: security.users_file,
         users: (&shared.users, &shared.arrivals),
@@ -193,8 +194,9 @@ async fn serve(
     };
     let watch = threads.first().1.watch();
     let paused_since = Cell::new(waiting_since);
+    let door = Door::open(shared.arrivals.clone(), listener.descriptor(), shared.stopping.clone())?;
     let accepting = accept(
-        (&listener, &watch, &paused_since),
+        (&listener, door, &watch, &paused_since),
         threads,
         tls,
         own_user,
@@ -202,14 +204,17 @@ async fn serve(
         &shared,
         &connections,
     );
+    let mut accepting = Box::pin(watch.clone().run(Box::pin(accepting)));
     let must_restart = tokio::select! {
-        _ = watch.clone().run(Box::pin(accepting)) => Ok(false),
+        _ = &mut accepting => unreachable!("the lobby is open"),
         () = threads.balance() => Ok(false),
         () = files.reload_on_each(hangups) => Ok(false),
         () = signalled() => Ok(false),
         _ = restarts.recv() => Ok(true),
         () = until_one_stops(&clients) => Err(anyhow!("a client's thread has died, so the gateway can't serve")),
     };
+    shared.arrivals.close_lobby();
+    accepting.await;
     let socket =
         Some(listener).filter(|_| matches!(must_restart, Ok(true))).map(Listener::leave_open);
     let since = paused_since.get().unwrap_or(watch.since());
@@ -233,6 +238,7 @@ async fn serve(
     }
     tracing::info!(unfinished_connections = connections.len(), "gateway stopped");
     drop(http);
+    handover.iter_mut().for_each(|it| it.succession = shared.arrivals.succession());
     must_restart.map(|_| handover)
 }
 
@@ -253,7 +259,7 @@ async fn sweep(clients: Current, homes: Arc<Homes>) {
 
 /// `paused_since` says since when connections may have waited, if that is before the task was last woken.
 async fn accept(
-    (listener, watch, paused_since): (&Listener, &Watch, &Cell<Option<Instant>>),
+    (listener, door, watch, paused_since): (&Listener, Door, &Watch, &Cell<Option<Instant>>),
     threads: &Threads,
     tls: Option<&Tls>,
     mut own_user: Option<OwnUser>,
@@ -261,18 +267,10 @@ async fn accept(
     shared: &Arc<Shared<Origin>>,
     connections: &TaskTracker,
 ) {
-    // No other gateway has these ids, so a `CLIENT KILL` that reaches the wrong one kills nobody. They are
-    // exact as JavaScript's numbers.
-    for id in rand::random_range(1..1 << 52).. {
+    // A pause counts until every connection that queued during it has been accepted.
+    while let Some((socket, sender)) = door.next(|| paused_since.set(None)).await {
         consume_budget().await;
-        // A pause counts until every connection that queued during it has been accepted.
-        let mut stream = match unconstrained(listener.next()).now_or_never() {
-            Some(stream) => stream,
-            None => {
-                paused_since.set(paused_since.get().filter(|_| listener.has_backlog()));
-                listener.next().await
-            }
-        };
+        let (id, Ok(mut stream)) = (sender.id as i64, listener.stream(socket)) else { continue };
         let queued = paused_since.get().unwrap_or(watch.since());
         paused_since.set((!pause_between(queued, Instant::now()).is_zero()).then_some(queued));
         let is_full = connections.len() >= max_connections(descriptors, shared.store.links());
@@ -300,7 +298,7 @@ async fn accept(
                 shared.metrics.connections.inc();
                 shared.metrics.accepted_connections.inc();
                 let ended = {
-                    let talk = pin!(converse(stream, tls, (id, accepted, queued), &shared));
+                    let talk = pin!(converse(stream, tls, (sender, accepted, queued), &shared));
                     watch.run(talk).await
                 };
                 if let Some(Err(error)) = ended {
@@ -323,11 +321,9 @@ fn is_from(own: &mut OwnUser, stream: &Stream) -> bool {
 async fn converse(
     mut stream: Socket,
     tls: Option<TlsAcceptor>,
-    (id, mut accepted, queued): (i64, Accepted, Instant),
+    (sender, mut accepted, queued): (Arc<Sender>, Accepted, Instant),
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
-    let sender = shared.arrivals.sender(id as u64, &shared.stopping);
-    sender.watch(descriptor(stream.here()?))?;
     if let Some(tls) = tls {
         let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(&mut stream)));
         let Some(secured) = shared.stopping.run_until_cancelled(handshake).await else {

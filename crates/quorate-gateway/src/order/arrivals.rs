@@ -6,6 +6,7 @@
 //! received when the kernel told of the close.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::mem::MaybeUninit;
@@ -20,20 +21,24 @@ use quorate_engine::transactions::writes::ANNOTATION_LIFE;
 use quorate_protocol::time::Micros;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::Received;
 use super::cutoffs::{Source, Write};
 use super::line::Line;
+use super::lobby::Lobby;
 use crate::heartbeat::pause_between;
 
 const EVENTS_AT_ONCE: usize = 64;
 const OPEN: Micros = Micros::MAX;
+/// Stands for the listener among the ids of connections.
+const LISTENER: u64 = u64::MAX;
 
 /// What all connections share.
 pub(crate) struct Arrivals {
-    /// Names this run of the gateway in its cutoffs.
+    /// Names the gateway in its cutoffs, until it stops other than for a restart in place.
     gateway: u32,
     pub(super) timeout: Micros,
     wall: Box<dyn Fn() -> Micros + Send + Sync>,
@@ -42,10 +47,11 @@ pub(crate) struct Arrivals {
     /// The time at `started`. It follows the wall clock forward and never back, so that no step of that
     /// changes the order of two commands. Other gateways' are compared with them by the wall clock itself.
     origin: AtomicU64,
-    /// Reports each socket once, when its peer has closed or reset it.
+    /// Reports each socket once, when its peer has closed or reset it, and the listener while connections wait there.
     epoll: OwnedFd,
     state: Mutex<State>,
     pub(super) line: Line,
+    pub(super) lobby_has_changed: Notify,
 }
 
 #[derive(Default)]
@@ -56,6 +62,39 @@ struct State {
     watched: HashMap<u64, Weak<Closing>>,
     /// The connections that have closed and are about to read their last input, by the time of the close.
     unread: BTreeSet<(Micros, u64)>,
+    lobby: Lobby<Entrant>,
+    /// The id of the last connection.
+    last_id: u64,
+}
+
+/// A connection in the lobby.
+struct Entrant {
+    id: u64,
+    closed: Arc<Closing>,
+    /// If it had closed unseen, how early that may have been.
+    unseen_since: Option<Micros>,
+}
+
+/// What the next run needs to go on with this one's order, after a restart in place.
+#[derive(Clone, Copy)]
+pub(crate) struct Succession {
+    gateway: u32,
+    unseen_since: Micros,
+    last_time: Micros,
+}
+
+impl Succession {
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let mut numbers = text.split(' ').map(|it| it.parse::<u64>().ok());
+        let gateway = numbers.next()??.try_into().ok()?;
+        Some(Self { gateway, unseen_since: numbers.next()??, last_time: numbers.next()?? })
+    }
+}
+
+impl fmt::Display for Succession {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {} {}", self.gateway, self.unseen_since, self.last_time)
+    }
 }
 
 /// When the gateway learned that a connection had ended.
@@ -63,31 +102,119 @@ type Closing = AtomicU64;
 
 impl Arrivals {
     /// `wall` gives the time since the Unix epoch, and `annotation_life` how long a dead key keeps its cutoffs.
+    #[cfg(test)]
     pub(crate) fn new(
         timeout: Duration,
         wall: impl Fn() -> Micros + Send + Sync + 'static,
         annotation_life: impl Fn() -> Micros + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
+        Self::succeeding(None, timeout, wall, annotation_life)
+    }
+
+    /// The same, for a run that may follow an `earlier` one.
+    pub(crate) fn succeeding(
+        earlier: Option<Succession>,
+        timeout: Duration,
+        wall: impl Fn() -> Micros + Send + Sync + 'static,
+        annotation_life: impl Fn() -> Micros + Send + Sync + 'static,
+    ) -> io::Result<Arc<Self>> {
+        let new_name = || (RandomState::new().hash_one(std::process::id()) as u32).max(1);
+        let last_time = earlier.map_or(0, |it| it.last_time);
+        let lobby = Lobby { unseen_since: earlier.map(|it| it.unseen_since), ..Lobby::default() };
+        // No other gateway has these ids, so a `CLIENT KILL` that reaches the wrong one kills nobody. They are
+        // exact as JavaScript's numbers.
+        let last_id = rand::random_range(0..1 << 52);
         Ok(Arc::new(Self {
-            gateway: (RandomState::new().hash_one(std::process::id()) as u32).max(1),
+            gateway: earlier.map_or_else(new_name, |it| it.gateway),
             timeout: timeout.as_micros() as Micros,
-            origin: wall().into(),
+            origin: wall().max(last_time).into(),
             wall: Box::new(wall),
             annotation_life: Box::new(annotation_life),
             started: Instant::now(),
             epoll: epoll::create(CreateFlags::CLOEXEC)?,
-            state: Mutex::default(),
+            state: Mutex::new(State { last_time, lobby, last_id, ..State::default() }),
             line: Line::default(),
+            lobby_has_changed: Notify::new(),
         }))
     }
 
-    /// A new connection's part.
+    /// What it leaves to the next run. Its lobby must have been closed.
+    pub(crate) fn succession(&self) -> Option<Succession> {
+        let state = self.state();
+        let (unseen_since, last_time) = (state.lobby.unseen_since?, state.last_time);
+        Some(Succession { gateway: self.gateway, unseen_since, last_time })
+    }
+
+    pub(super) fn open_lobby(&self, listener: OwnedFd) -> io::Result<()> {
+        let mut state = self.state();
+        epoll::add(&self.epoll, &listener, EventData::new_u64(LISTENER), EventFlags::IN)?;
+        state.lobby.listener = Some(listener);
+        Ok(())
+    }
+
+    /// Accepts no more connections. Those in the lobby must still be taken.
+    pub(crate) fn close_lobby(&self) {
+        let mut state = self.state();
+        let now = self.tick(&mut state);
+        state.lobby.unseen_since.get_or_insert(now);
+        state.lobby.listener.take().inspect(|listener| _ = epoll::delete(&self.epoll, listener));
+        self.lobby_has_changed.notify_one();
+    }
+
+    fn fill_lobby(&self, state: &mut State) -> io::Result<()> {
+        let now = self.tick(state);
+        let State { lobby, watched, last_id, .. } = state;
+        lobby.fill(now, |socket, unseen_since| {
+            *last_id += 1;
+            let entrant = Entrant { id: *last_id, closed: Arc::new(OPEN.into()), unseen_since };
+            self.watch(watched, (entrant.id, &entrant.closed), socket).map(|()| entrant)
+        })
+    }
+
+    /// Lets other connections learn from the kernel that the peer of `socket` has closed.
+    fn watch(
+        &self,
+        watched: &mut HashMap<u64, Weak<Closing>>,
+        (id, closed): (u64, &Arc<Closing>),
+        socket: BorrowedFd,
+    ) -> io::Result<()> {
+        let flags = EventFlags::RDHUP | EventFlags::ONESHOT;
+        epoll::add(&self.epoll, socket, EventData::new_u64(id), flags)?;
+        watched.insert(id, Arc::downgrade(closed));
+        Ok(())
+    }
+
+    /// The oldest connection that waits. If there is none, it would block, unless the lobby has been closed.
+    pub(super) fn take_newcomer(
+        self: &Arc<Self>,
+        stopping: &CancellationToken,
+    ) -> io::Result<Option<(OwnedFd, Arc<Sender>)>> {
+        let mut state = self.state();
+        let filled =
+            if state.lobby.waiting.is_empty() { self.fill_lobby(&mut state) } else { Ok(()) };
+        let (next, is_open) = (state.lobby.waiting.pop_front(), state.lobby.listener.is_some());
+        drop(state);
+        match next {
+            Some((socket, entrant)) => Ok(Some((socket, self.sender_of(entrant, stopping)))),
+            None if is_open => filled.and(Err(io::ErrorKind::WouldBlock.into())),
+            None => Ok(None),
+        }
+    }
+
+    /// The part of a connection that has no socket.
+    #[cfg(test)]
     pub(crate) fn sender(self: &Arc<Self>, id: u64, stopping: &CancellationToken) -> Arc<Sender> {
+        self.sender_of(Entrant { id, closed: Arc::new(OPEN.into()), unseen_since: None }, stopping)
+    }
+
+    fn sender_of(self: &Arc<Self>, entrant: Entrant, stopping: &CancellationToken) -> Arc<Sender> {
+        let Entrant { id, closed, unseen_since } = entrant;
         let stopping = stopping.child_token();
         let sender = Arc::new(Sender {
             all: self.clone(),
             id,
-            closed: Arc::new(OPEN.into()),
+            closed,
+            unseen_since,
             is_read: false.into(),
             may_hide_close: false.into(),
             is_killed: false.into(),
@@ -130,7 +257,7 @@ impl Arrivals {
 
     /// Gives each connection that has closed a time of its own, in the order of their closes.
     fn learn_of_closes(&self, state: &mut State) {
-        let mut buffer = [MaybeUninit::uninit(); EVENTS_AT_ONCE];
+        let (mut buffer, mut has_filled) = ([MaybeUninit::uninit(); EVENTS_AT_ONCE], false);
         loop {
             let (events, room) = epoll::wait(&self.epoll, &mut buffer, Some(&Timespec::default()))
                 .expect("it does not sleep, so no signal interrupts it");
@@ -141,7 +268,12 @@ impl Arrivals {
                     state.unread.insert((time, id));
                 }
             }
-            if !room.is_empty() {
+            if !has_filled && events.iter().any(|event| event.data.u64() == LISTENER) {
+                // The door meets a failure too, and logs it.
+                _ = self.fill_lobby(state);
+                self.lobby_has_changed.notify_one();
+                has_filled = true;
+            } else if !room.is_empty() {
                 return;
             }
         }
@@ -157,6 +289,8 @@ pub(crate) struct Sender {
     pub(crate) all: Arc<Arrivals>,
     pub(crate) id: u64,
     closed: Arc<Closing>,
+    /// See [`Entrant`].
+    unseen_since: Option<Micros>,
     /// Whether it has taken what it can of its input since it closed.
     is_read: AtomicBool,
     /// Whether a pause has left it more input than it takes at once.
@@ -170,12 +304,9 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    /// Lets other connections learn from the kernel that the peer of `socket` has closed.
+    #[cfg(test)]
     pub(crate) fn watch(&self, socket: BorrowedFd) -> io::Result<()> {
-        let (flags, mut state) = (EventFlags::RDHUP | EventFlags::ONESHOT, self.all.state());
-        epoll::add(&self.all.epoll, socket, EventData::new_u64(self.id), flags)?;
-        state.watched.insert(self.id, Arc::downgrade(&self.closed));
-        Ok(())
+        self.all.watch(&mut self.all.state().watched, (self.id, &self.closed), socket)
     }
 
     /// The time of input that has been read, and came no earlier than `since`.
@@ -186,7 +317,8 @@ impl Sender {
         // The thread can be stopped here too, so the pause is measured last.
         let pause = pause_between(since, Instant::now()).as_micros() as Micros;
         let at = now.min(self.closed.load(Relaxed));
-        Received { at, earliest: at.min(now.saturating_sub(pause)) }
+        let earliest = self.unseen_since.unwrap_or(at);
+        Received { at, earliest: earliest.min(now.saturating_sub(pause)) }
     }
 
     /// Notes that the connection has ended, so that its writes count as given up.

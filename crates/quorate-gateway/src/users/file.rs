@@ -35,7 +35,13 @@ impl UsersFile {
     pub(crate) fn read(&self, is_guarded: bool) -> anyhow::Result<Vec<Definition>> {
         // The path is not repeated, since it may be a password, given by mistake.
         let text = |option: &str, path| {
-            quorate_files::read_text(path).map_err(|error| anyhow!("{option}: {}", error.cause))
+            let text = quorate_files::read_text(path);
+            let text = text.map_err(|error| anyhow!("{option}: {}", error.cause))?;
+            let is_password = |word: &str| word.starts_with(['>', '<']);
+            let has_secret =
+                matches!(self, Self::Password(_)) || text.split_whitespace().any(is_password);
+            quorate_files::ensure_guarded(path, has_secret)?;
+            anyhow::Ok(text)
         };
         match self {
             Self::Users(path) => parse(&text("--users-file", path)?, path, is_guarded),

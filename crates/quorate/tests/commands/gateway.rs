@@ -4,12 +4,14 @@ mod atomicity;
 mod blocking;
 mod clocks;
 mod drops;
+mod exposed_files;
 mod fairness;
 mod forwarding;
 mod given_up;
 mod homes;
 mod idle;
 mod memory;
+mod new_connections;
 mod pauses;
 mod remedies;
 mod renewal;
@@ -416,7 +418,7 @@ fn a_crowd_of_connections_leaves_descriptors_for_the_replicas() {
 #[test]
 fn connections_that_have_not_logged_in_give_way() {
     let dev = Dev::start("");
-    fs::write(dev.path("password"), "secret").unwrap();
+    dev.write_private("password", "secret");
     let gateway = Gateway::short_of_descriptors(&dev, "--password-file password");
     let mut first = Peer::connect(gateway.address);
     assert_eq!([first.ask("AUTH secret"), first.ask("PING")], ["+OK", "+PONG"]);

@@ -179,6 +179,17 @@ impl Dev {
         self.dir().join(name)
     }
 
+    /// Writes a file that only its owner may use.
+    pub fn write_private(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+        self.set_mode(name, 0o600);
+    }
+
+    pub fn set_mode(&self, name: &str, mode: u32) {
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
+        fs::set_permissions(self.path(name), permissions).unwrap();
+    }
+
     pub fn manifest(&self) -> Manifest {
         Manifest::load(&self.path("cluster")).unwrap()
     }

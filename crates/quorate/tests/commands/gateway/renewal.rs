@@ -41,7 +41,8 @@ fn a_credential_is_taken_only_once_it_has_read() {
 #[test]
 fn a_reload_takes_each_file_that_it_can_use_and_keeps_the_rest() {
     let dev = Dev::start("--gateways 0");
-    let write = |name: &str, text: &str| fs::write(dev.path(name), text).unwrap();
+    let write = |name: &str, text: &str| dev.write_private(name, text);
+    let log = || fs::read_to_string(dev.path("gateway.log")).unwrap();
     write("password", "old");
     let gateway = super::patient_gateway(&dev, "gateway", "--password-file password");
     let [mut logged_in, mut waiting] = [(); 2].map(|()| Peer::connect(gateway.address));
@@ -53,7 +54,8 @@ fn a_reload_takes_each_file_that_it_can_use_and_keeps_the_rest() {
     write("gateway.credential", "cut short");
     write("gateway.toml", &config.replace("3000000", "4000000"));
     gateway.reload(&dev, "keeping the old credential");
-    assert!(fs::read_to_string(dev.path("gateway.log")).unwrap().contains("needs a restart"));
+    assert!(log().contains("needs a restart"));
+    eventually("it has the password", || log().contains("read the password again"));
     assert!(waiting.ask("AUTH old").starts_with("-WRONGPASS"));
     assert_eq!([waiting.ask("AUTH new"), logged_in.ask("SET k v")], ["+OK"; 2]);
 
@@ -61,6 +63,7 @@ fn a_reload_takes_each_file_that_it_can_use_and_keeps_the_rest() {
     write("password", "");
     write("gateway.toml", &config.replace("gateway.credential", "moved"));
     gateway.reload(&dev, "using the new credential");
+    eventually("it has refused the password", || log().contains("keeping the old password"));
     let mut peer = Peer::connect(gateway.address);
     assert_eq!([peer.ask("AUTH new"), peer.ask("GET k")], ["+OK", "v"]);
 }
@@ -86,7 +89,7 @@ fn another_user_is_served_only_with_a_password() {
         return eprintln!("skipped: only root can connect as another user");
     }
     let dev = Dev::start("--gateways 0");
-    fs::write(dev.path("password"), "secret").unwrap();
+    dev.write_private("password", "secret");
     let open = Gateway::start(&dev);
     let guarded = Gateway::with(&dev, "guarded.log", "--password-file password");
     let addresses = [open.address, guarded.address];
@@ -166,7 +169,7 @@ fn a_hangup_during_the_start_is_not_lost() {
     let dev = Dev::start("--gateways 0");
     let (slow, config) = (dev.path("cluster/client/slow"), dev.path("cluster/client/client.toml"));
     mkfifoat(CWD, &slow, Mode::RUSR | Mode::WUSR).unwrap();
-    fs::write(dev.path("password"), "old").unwrap();
+    dev.write_private("password", "old");
     let line = "--config cluster/client/slow gateway --listen 127.0.0.1:0 --password-file password";
     let gateway = Background::start(&mut command(dev.dir(), line), &dev.path("gateway.log"));
     let mut pipe = fs::File::options().write(true).open(&slow).unwrap();
@@ -177,7 +180,50 @@ fn a_hangup_during_the_start_is_not_lost() {
     fs::rename(config, slow).unwrap();
     drop(pipe);
     let log = || fs::read_to_string(dev.path("gateway.log")).unwrap();
-    eventually("it reloads", || log().contains("read the configuration again"));
+    eventually("it reloads", || log().contains("read the password again"));
     let address = super::logged_address(&dev, "gateway.log", "gateway listening");
     assert_eq!(Peer::connect(address.unwrap()).ask("AUTH new"), "+OK");
+}
+
+#[test]
+fn a_file_that_blocks_its_reader_holds_up_nothing_else() {
+    let dev = Dev::start("--gateways 0");
+    dev.write_private("password", "old");
+    let mut gateway = super::patient_gateway(&dev, "gateway", "--password-file password");
+    let block = |name| {
+        fs::remove_file(dev.path(name)).unwrap();
+        mkfifoat(CWD, dev.path(name), Mode::RUSR | Mode::WUSR).unwrap();
+    };
+    block("password");
+    gateway.reload(&dev, "the credential has not changed");
+    assert_eq!(Peer::connect(gateway.address).ask("AUTH old"), "+OK");
+
+    block("gateway.toml");
+    fs::write(dev.path("password"), "new").unwrap();
+    eventually("it has the password", || Peer::connect(gateway.address).ask("AUTH new") == "+OK");
+    signal(gateway.process.0.id(), Signal::HUP);
+    assert_eq!(Peer::connect(gateway.address).ask("AUTH new"), "+OK");
+    signal(gateway.process.0.id(), Signal::TERM);
+    eventually("it has stopped", || gateway.process.0.try_wait().unwrap().is_some());
+}
+
+#[test]
+fn hangups_throughout_a_restart_in_place_do_not_end_the_gateway() {
+    let dev = Dev::start("--gateways 0");
+    let mut gateway = super::patient_gateway(&dev, "gateway", "");
+    let log = || fs::read_to_string(dev.path("gateway.log")).unwrap();
+    let (pid, process) = (gateway.process.0.id(), &mut gateway.process.0);
+    for runs in 2..5 {
+        signal(pid, Signal::USR2);
+        while log().matches("gateway listening").count() < runs {
+            assert_eq!(process.try_wait().unwrap(), None);
+            signal(pid, Signal::HUP);
+            std::thread::sleep(std::time::Duration::from_micros(200));
+        }
+    }
+    // The last run takes both signals as the first did.
+    dev.run("namespace issue moved --owner cluster/client/dev.owner --role writer").ok();
+    fs::rename(dev.path("moved"), dev.path("gateway.credential")).unwrap();
+    gateway.reload(&dev, "using the new credential");
+    assert_eq!(Peer::connect(gateway.address).ask("SET k v"), "+OK");
 }

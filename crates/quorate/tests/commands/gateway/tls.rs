@@ -9,7 +9,7 @@ use crate::harness::{Dev, finish, shift_clock};
 const FLAGS: &str = "--tls-cert cert --tls-key key";
 
 /// Replaces the files `key` and `cert`, by a clock that is off by `offset`.
-fn issue(dev: &Dev, name: &str, offset: &str) {
+pub(super) fn issue(dev: &Dev, name: &str, offset: &str) {
     let line = format!(
         "req -x509 -days 30 -subj /CN={name} -newkey ed25519 -nodes \
          -keyout key -out cert -addext subjectAltName=IP:127.0.0.1"

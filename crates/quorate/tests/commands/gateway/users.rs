@@ -12,7 +12,7 @@ const NO_KEY: &str = "-NOPERM No permissions to access a key";
 
 /// Its log is gateway.log if `name` is `gateway`.
 fn start(dev: &Dev, name: &str) -> Gateway {
-    fs::write(dev.path("users"), USERS).unwrap();
+    dev.write_private("users", USERS);
     patient_gateway(dev, name, "--users-file users --allow-flush")
 }
 
