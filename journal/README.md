@@ -22,7 +22,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | A busy process keeps its freed memory, and TLS records are not copied | [allocator](allocator.md), [records](records.md) |
 | Replicas are judged by what they sign and do | [audits-on-tops](audits-on-tops.md), [judging-replicas](judging-replicas.md) |
 | What no design can prevent is in the threat model, and is no known issue | [what-no-design-prevents](what-no-design-prevents.md), [doubted-keys](doubted-keys.md), [last-decided-write](last-decided-write.md), [known-issues-of-0.5.0](known-issues-of-0.5.0.md) |
-| The gateway keeps a connection's commands in order, and guesses nothing | [ordered-pipelines](ordered-pipelines.md), [large-attempts](large-attempts.md), [tuning-waves](tuning-waves.md), [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [one-ring](one-ring.md), [cost-of-a-command](cost-of-a-command.md), [threads-by-need](threads-by-need.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md), [hot-writes](hot-writes.md) |
+| The gateway keeps a connection's commands in order, and guesses nothing | [ordered-pipelines](ordered-pipelines.md), [failed-pipelines](failed-pipelines.md), [large-attempts](large-attempts.md), [tuning-waves](tuning-waves.md), [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [one-ring](one-ring.md), [cost-of-a-command](cost-of-a-command.md), [threads-by-need](threads-by-need.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md), [hot-writes](hot-writes.md) |
 | A gateway checks each request against its user, and no secret needs a file | [users](users.md), [secrets-in-pipes](secrets-in-pipes.md) |
 | A blocking pop is a series of ordinary ones | [blocking-pops](blocking-pops.md) |
 | Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [interpreter](interpreter.md), [collections](collections.md), [long-lists](long-lists.md), [small-heads](small-heads.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |

@@ -16,7 +16,7 @@ use crate::found::{Done, Found};
 use crate::limits::ALLOWANCE;
 use crate::listing::Listing;
 use crate::order::SUPERSEDED;
-use crate::outcome::{Failure, NO_ROOM, OVERDUE};
+use crate::outcome::{FAILED_WATCH, Failure, NO_ROOM, OVERDUE};
 use crate::reading::EarlyReading;
 use crate::resources::Resources;
 use crate::resp::Reply;
@@ -24,9 +24,6 @@ use crate::snapshot::Snapshot;
 use crate::transact::{Fits, by, charge, latest, pager, settle, settle_all, transact};
 use crate::transaction::{Halt, Transaction, Watched};
 use crate::{runs, scripts};
-
-/// Null would say that a key has been written, and a client that watches nothing would miss it.
-const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
 
 pub(crate) enum Call {
     Transact(Box<Transaction>),
@@ -135,9 +132,8 @@ pub(crate) async fn run_transaction(
     fits: Fits,
 ) -> Found {
     settle(&transaction, &transaction.unsettled(), resources, deadline).await?;
-    let Some(keys) = transaction.declare().map(Arc::from) else {
-        return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
-    };
+    let keys = transaction.declare().map(Arc::from);
+    let keys = keys.ok_or_else(|| Failure::not_applied(FAILED_WATCH))?;
     let deadlines = (deadline, latest(deadline));
     if let Some((sources, reply)) = transaction.pop_of_nothing()
         && are_absent(sources, &transaction, resources, deadline).await?

@@ -34,6 +34,7 @@ use crate::order::{Arrivals, Sender};
 use crate::output::Output;
 use crate::pipeline::{Pipeline, Request};
 use crate::resp::{Excess, MAX_REQUEST, Parsed, Parser, Reply};
+use crate::retirement::{Activity, IDLE, Retirement, Verdict};
 use crate::scripts::Scripts;
 use crate::session::Session;
 use crate::stall::Stall;
@@ -47,8 +48,6 @@ const READS_PER_TURN: usize = 8;
 const MOST_PINNED: usize = 80 << 10;
 /// How long a closing connection discards input.
 const LINGER: Duration = Duration::from_millis(250);
-/// A draining gateway closes a connection that has been idle for this long. A pool is unlikely to use that one next.
-const IDLE: Duration = Duration::from_millis(100);
 /// How often a stalled connection that holds memory looks at the clock and the budget.
 const STALL_CHECK: Duration = Duration::from_millis(250);
 
@@ -109,6 +108,7 @@ pub(crate) async fn serve<S: Store>(
         has_more: false,
         output: Output::default(),
         stall: Stall::default(),
+        retirement: Retirement::default(),
         last_request: (Instant::now(), false),
     };
     connection.session.arrivals = Arc::downgrade(&shared.arrivals);
@@ -142,11 +142,12 @@ pub(crate) async fn serve<S: Store>(
         connection.prefetch();
         // A pool that has read its last reply must find the close behind it, or it would send another command.
         let is_draining = shared.draining.is_cancelled();
-        if is_draining {
+        let may_close = is_draining || connection.pipeline.lanes.is_retired();
+        if may_close {
             connection.socket.cork(true);
         }
         let ended = turn(&mut connection, cx, is_draining);
-        if is_draining && ended.is_pending() {
+        if may_close && ended.is_pending() {
             connection.socket.cork(false);
         }
         ended
@@ -185,6 +186,7 @@ struct Connection<'a, T, S: Store> {
     output: Output,
     /// Lasts while the connection waits for its peer to log in, end a request or take a reply.
     stall: Stall,
+    retirement: Retirement,
     /// When it came, and whether it was for the store.
     last_request: (Instant, bool),
 }
@@ -226,8 +228,22 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         if intake == Intake::Full {
             self.input.received(self.sender);
         }
+        let has_input = !self.input.buffer.is_empty() || !self.parser.is_between_requests();
+        if has_input {
+            self.pipeline.lanes.note_input(self.session.pop.is_some());
+        }
+        let verdict = self.poll_retirement(cx, now, has_input || intake != Intake::Drained);
+        self.pipeline.holds_last = verdict == Verdict::Hold;
+        self.session.ended |= verdict == Verdict::Close;
+        if verdict == Verdict::Remedy {
+            self.pipeline.remedy(arrival);
+        }
+        let unanswered = self.pipeline.lanes.steps.len();
         let made_room = self.run(cx, arrival)?;
-        if self.pipeline.is_cut() {
+        if self.pipeline.lanes.is_retired() && self.pipeline.lanes.steps.len() < unanswered {
+            cx.waker().wake_by_ref();
+        }
+        if self.pipeline.is_cut() || verdict == Verdict::Close {
             (self.session.ended, intake) = (true, Intake::Ended);
         }
         let (sent, mid_request) = (self.output.is_sent(), !self.parser.is_between_requests());
@@ -250,7 +266,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         self.waits.end_turn(turn, left);
         match intake {
             Intake::Ended if sent && self.pipeline.is_empty() => return Poll::Ready(Ok(())),
-            // A blocking pop is owed a reply too, so it must not pass an earlier write's failure.
+            // A blocking pop is owed a reply too, so no fence ends ahead of it.
             Intake::Drained => {
                 self.pipeline.drained(arrival, sent && self.session.pop.is_none(), mid_request)
             }
@@ -270,6 +286,24 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
             self.stall.end();
         }
         Poll::Pending
+    }
+
+    fn poll_retirement(&mut self, cx: &mut Context, now: Instant, has_input: bool) -> Verdict {
+        if !self.pipeline.lanes.is_retired() || self.session.ended {
+            return Verdict::Serve;
+        }
+        let activity = Activity {
+            library: self.session.library,
+            timeout: self.shared.timeout,
+            last_request: self.last_request.0,
+            last_shared: self.pipeline.lanes.deadlines.last_shared,
+            owes_reply: !self.pipeline.is_empty(),
+            is_in_doubt: self.pipeline.lanes.is_in_doubt(),
+            is_wanted: self.pipeline.lanes.is_wanted(),
+            has_input: has_input || self.session.pop.is_some() || self.pipeline.is_refusing(),
+            is_amid_transaction: self.session.is_amid_transaction(),
+        };
+        self.retirement.poll(cx, now, activity)
     }
 
     /// It is ready once it can be closed without crossing a command: just behind a reply, before the peer has looked
@@ -307,7 +341,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
             self.pipeline.lanes.start(cx, &self.account, self.output.len() < ALLOWANCE);
             if !self.pipeline.lanes.exchange(cx, &mut self.account)
                 && !self.pipeline.poll_alarm(cx, arrival.read)
-                && !self.pipeline.lanes.steps.has_reply()
+                && !self.pipeline.has_reply()
             {
                 break;
             }
@@ -411,6 +445,9 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         self.consumed = MOST_PINNED.min(self.consumed + before - self.input.buffer.len());
         if let Some(name) = self.parser.refused_name.take() {
             self.session.note_refused(&name);
+        }
+        if !matches!(parsed, Ok(None)) {
+            self.pipeline.lanes.note_input(self.pipeline.is_refusing());
         }
         let (plan, size) = match parsed {
             Ok(None) => return false,

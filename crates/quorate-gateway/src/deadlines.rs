@@ -58,6 +58,8 @@ pub(crate) struct Deadlines {
     margin: Duration,
     pub(crate) library: Library,
     burst: Burst,
+    /// When the last command came, if that was behind a whole burst, as on a connection that callers share.
+    pub(crate) last_shared: Option<Instant>,
     /// When the peer last had a reply to read.
     replied: Instant,
     /// The steps that have been held back.
@@ -98,6 +100,7 @@ impl Deadlines {
             margin: timeout / 8,
             library: Library::default(),
             burst: Burst::default(),
+            last_shared: None,
             replied: now,
             held_back: 0..0,
             drained: now,
@@ -169,6 +172,7 @@ impl Deadlines {
             self.caught_up(arrival);
         }
         self.burst.began.get_or_insert(arrival.read);
+        self.last_shared = self.burst.whole_since.map(|_| arrival.read);
         self.burst.has_writes |= !is_read;
         self.burst.has_updates |= !is_read && !is_blind;
         let start = match self.lateness {

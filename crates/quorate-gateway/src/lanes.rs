@@ -49,6 +49,8 @@ use crate::window::{Size, Window};
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
 const HALTED: &str = "an earlier write in the pipeline has failed, and this must follow it";
+const RETIRED: &str =
+    "an earlier write in the pipeline has failed, so only a new connection can write again";
 const IN_DOUBT: &str = "an earlier write of this connection may yet take effect";
 const EXPIRED: &str = "the timeout passed before the gateway could start the command";
 /// An operation's tag has the low bits of its step's id, and below them the method that the window counts it as.
@@ -72,6 +74,8 @@ pub(crate) struct Lanes<S: Store> {
     sequence: Option<Sequence>,
     fences: Fences,
     waves: Waves,
+    /// Whether any call has succeeded.
+    has_timed_call: bool,
     /// Absent until a write may have an unknown outcome that the lanes can't remedy at once.
     unsettled: Option<Arc<Unsettled>>,
     /// Those of the updates that the store has yet to be handed.
@@ -119,6 +123,7 @@ impl<S: Store> Lanes<S> {
             sequence: is_ordered.then(Sequence::default),
             fences,
             waves,
+            has_timed_call: false,
             unsettled,
             starting,
             waiting,
@@ -163,10 +168,20 @@ impl<S: Store> Lanes<S> {
             }
             Ok(Work::Call(call)) => self.join(call, 0, received),
         };
-        if let Some(sequence) = self.sequence.as_mut().filter(|_| !matches!(task, Task::Ended(_))) {
+        let step = Step { slot, terms, received, missing: 0, run: None, task };
+        if let Some(sequence) = self.sequence.as_mut().filter(|_| !step.has_ended()) {
             sequence.note_arrival();
+            if step.may_change() {
+                sequence.note_write();
+            }
         }
-        self.steps.push(Step { slot, terms, received, missing: 0, run: None, task });
+        self.steps.push(step);
+    }
+
+    /// Notes that the peer has sent more. It `is_waiting` if it is owed a reply that has no step.
+    pub(crate) fn note_input(&mut self, is_waiting: bool) {
+        let (first, running) = (self.steps.ids().start, is_waiting || self.steps.live() > 0);
+        self.sequence.iter_mut().for_each(|it| it.note_input(first, running));
     }
 
     fn join(&mut self, call: Call, values: usize, received: Received) -> Task {
@@ -315,12 +330,12 @@ impl<S: Store> Lanes<S> {
         } else if self.limit(id) <= start.hurried {
             Some(EXPIRED)
         } else {
-            self.is_halted(id).then_some(HALTED)
+            self.is_halted(id).then(|| if self.is_retired() { RETIRED } else { HALTED })
         }
     }
 
     fn is_halted(&self, id: StepId) -> bool {
-        self.steps[id].terms.may_write && self.sequence.as_ref().is_some_and(|it| it.refuses(id))
+        self.steps[id].may_change() && self.sequence.as_ref().is_some_and(|it| it.refuses(id))
     }
 
     fn is_fenced(&self, id: StepId) -> bool {
@@ -475,6 +490,10 @@ impl<S: Store> Lanes<S> {
         let is_too_much = is_put_off || is_shed && matches!(run.serves, Serves::Wave(_));
         self.window.ended((counted, size), (!is_too_much).then_some(took));
         if let Ok(Done::Reply(reply)) = &found {
+            if !std::mem::replace(&mut self.has_timed_call, true) {
+                // It may replace a connection whose calls ran out of time, so the first sets the estimate.
+                self.waves.ran_out(self.deadlines.margin());
+            }
             self.waves.sufficed(took + took / 4);
             self.window.saw(means.0.take_largest());
             // A call that has run at a home shows only its reply.
@@ -612,6 +631,16 @@ impl<S: Store> Lanes<S> {
     pub(crate) fn caught_up(&mut self) {
         self.fences.lift(self.steps.ids());
         self.sequence.iter_mut().for_each(|it| it.caught_up(self.steps.ids()));
+    }
+
+    /// Whether it will run no more writes.
+    pub(crate) fn is_retired(&self) -> bool {
+        self.sequence.as_ref().is_some_and(Sequence::is_retired)
+    }
+
+    /// Whether the peer has tried to write since it was told why it can't.
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.sequence.as_ref().is_some_and(Sequence::is_wanted)
     }
 
     /// Whether it can't keep the order of any more commands.

@@ -8,6 +8,7 @@
 //! A `call`, such as a `transaction`, may use several keys. The commands that wait for each other share one.
 //! `blocking` repeats a pop until it finds an element, and `users` says who may do what.
 //! `order` keeps a write that was given up from taking effect after another connection's later one.
+//! `retirement` closes a connection that may run no more writes.
 //!
 //! | What is bounded | By |
 //! |---|---|
@@ -63,6 +64,7 @@ mod reload;
 mod resources;
 mod resp;
 mod restart;
+mod retirement;
 mod runs;
 mod scripts;
 mod security;

@@ -61,6 +61,11 @@ impl Library {
         matches!(self, Self::GoRedis | Self::RedisPy | Self::Unnamed)
     }
 
+    /// Whether it gives each caller a connection, and by default sends a whole pipeline again if that is lost.
+    pub(crate) fn resends_pipelines(self) -> bool {
+        matches!(self, Self::GoRedis | Self::RedisPy)
+    }
+
     /// Whether the caller has not said that it can take every error, by giving a name or choosing RESP3.
     /// phpredis takes an error of `EXEC` for a failed `WATCH`, and returns `false` for an `ERR`.
     pub(crate) fn may_hide_errors(self, protocol: Protocol) -> bool {

@@ -11,6 +11,9 @@ use crate::users::NOPERM;
 
 pub(crate) const OVERDUE: &str = "the timeout passed before the replicas answered";
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
+/// Null would say that a key has been written, and a client that watches nothing would miss it.
+pub(crate) const FAILED_WATCH: &str =
+    "EXECABORT Transaction discarded because an earlier WATCH failed.";
 const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
 pub(crate) const PARTLY_FLUSHED: &str = "only some keys may have been deleted, so send it again";
 
@@ -84,6 +87,7 @@ impl Failure {
             }
             // A wave that has run out of time gives its one failure to all of its commands.
             (false, cause) if cause.starts_with(NOPERM) && !self.is_timeout => cause.to_string(),
+            (false, cause) if *cause == *FAILED_WATCH => cause.to_string(),
             (false, cause) => format!("NOTAPPLIED {cause}"),
         })
     }

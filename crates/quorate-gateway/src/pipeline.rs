@@ -35,6 +35,8 @@ pub(crate) struct Pipeline<S: Store> {
     /// Whether a reply could not be given. All later ones are left out too, and the connection closes.
     is_cut: bool,
     pub(crate) last_try: Try,
+    /// Whether its last reply is [kept back](crate::retirement::Verdict::Hold).
+    pub(crate) holds_last: bool,
 }
 
 /// What has become of a [try](crate::blocking) of a blocking pop, which is the pipeline's only command.
@@ -61,8 +63,8 @@ pub(crate) struct Request {
 
 impl<S: Store> Pipeline<S> {
     pub(crate) fn new(lanes: Lanes<S>) -> Self {
-        let (request_bytes, keys, refusals, is_cut, last_try) = Default::default();
-        Self { lanes, request_bytes, keys, refusals, is_cut, last_try }
+        let (request_bytes, keys, refusals, is_cut, last_try, holds_last) = Default::default();
+        Self { lanes, request_bytes, keys, refusals, is_cut, last_try, holds_last }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -156,6 +158,7 @@ impl<S: Store> Pipeline<S> {
             command: command.map(|it| it as u16),
             queued: queued.map(|it| it as u32),
             must_resolve,
+            is_hidden: false,
             protocol: *protocol,
             gather: Gather::Only,
             keys: keys as u32,
@@ -164,6 +167,15 @@ impl<S: Store> Pipeline<S> {
         };
         let received = if may_write { received() } else { Received::default() };
         self.lanes.push(slot, work, (Terms { arrived, may_write, is_patient }, received));
+    }
+
+    /// Ends the connection's write of unknown outcome, as its next command would.
+    pub(crate) fn remedy(&mut self, arrival: Arrival) {
+        let plan = Plan { command: None, work: Ok(Work::Call(Call::Settle(Vec::new()))) };
+        let (protocol, id) = (Protocol::default(), self.lanes.steps.ids().end);
+        let request = Request { size: 0, room: usize::MAX, protocol, arrival, is_patient: false };
+        self.push(plan, request, Received::default);
+        self.lanes.steps[id].slot.is_hidden = true;
     }
 
     /// Notes that the next command is refused for lack of memory. It may have been a write.
@@ -196,16 +208,26 @@ impl<S: Store> Pipeline<S> {
         self.lanes.shrink_to(self.kept_depth());
     }
 
+    /// Whether a reply's turn has come.
+    pub(crate) fn has_reply(&self) -> bool {
+        self.lanes.steps.has_reply() && !(self.holds_last && self.lanes.steps.len() == 1)
+    }
+
     /// Encodes the replies whose turn has come.
     pub(crate) fn answer(&mut self, output: &mut Output, metrics: &Metrics, now: Arrival) {
         let before = output.len();
-        while let Some((slot, mut outcome)) = self.lanes.steps.pop() {
+        while self.has_reply()
+            && let Some((slot, mut outcome)) = self.lanes.steps.pop()
+        {
             self.request_bytes -= slot.bytes as usize;
             self.keys -= slot.keys as usize;
             if !matches!(slot.gather, Gather::Only) {
                 outcome = outcome.map(|reply| slot.gather.combine(vec![reply]));
             }
-            if self.last_try == Try::Begun && matches!(outcome, Ok(Reply::Null | Reply::NullArray))
+            if slot.is_hidden {
+                continue;
+            } else if self.last_try == Try::Begun
+                && matches!(outcome, Ok(Reply::Null | Reply::NullArray))
             {
                 self.last_try = Try::FoundNothing;
                 continue;

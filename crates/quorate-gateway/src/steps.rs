@@ -49,6 +49,8 @@ pub(crate) struct Slot {
     pub(crate) queued: Option<u32>,
     /// Whether its caller could mistake the error of an unknown outcome.
     pub(crate) must_resolve: bool,
+    /// Whether the gateway has made it up, so that it gets no reply.
+    pub(crate) is_hidden: bool,
     pub(crate) protocol: Protocol,
     /// What makes its reply from its task's.
     pub(crate) gather: Gather,
@@ -161,6 +163,11 @@ impl Step {
 
     pub(crate) fn transaction(&self) -> Option<&Transaction> {
         if let Call::Transact(it) = self.join()?.call.as_ref()? { Some(it) } else { None }
+    }
+
+    /// Whether it may change a value, which a settle does not.
+    pub(crate) fn may_change(&self) -> bool {
+        self.terms.may_write && self.on_key().is_none_or(|it| it.action != Action::Settle)
     }
 
     pub(crate) fn has_ended(&self) -> bool {

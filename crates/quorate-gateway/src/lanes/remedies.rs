@@ -10,6 +10,11 @@ use crate::steps::{Serves, StepId};
 use crate::store::{Operation, Store};
 
 impl<S: Store> Lanes<S> {
+    /// Whether a write may yet take effect, so that the next command starts with a remedy.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.sequence.as_ref().is_some_and(Sequence::is_in_doubt)
+    }
+
     /// Whether a ready step must wait for a remedy, which it then starts.
     pub(super) fn starts_remedy(&mut self, id: StepId, start: Start) -> bool {
         let Some(call) = self.sequence.as_mut().and_then(Sequence::remedy) else { return false };

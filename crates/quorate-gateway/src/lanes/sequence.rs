@@ -3,7 +3,7 @@
 //! | After | What happens |
 //! |---|---|
 //! | A write of unknown outcome | It is resolved or settled before the next command starts |
-//! | A write that failed through no fault of its own | Later writes are refused, until the peer has been told and its input is empty |
+//! | A write that failed through no fault of its own | Later writes are refused. If the connection has ever pipelined, that lasts, and it is [retired](crate::retirement). Otherwise it ends once the peer has been told |
 //! | A wave | The next waits a moment for the callers that it has answered |
 
 use std::ops::Range;
@@ -29,6 +29,12 @@ pub(super) struct Sequence {
     halted: Range<StepId>,
     /// The peer knows why once the steps before this one have been answered.
     told: StepId,
+    /// Whether the peer has ever sent anything while it was owed the outcome of a command.
+    pipelines: bool,
+    /// Whether it is retired, and has sent the peer why.
+    is_told: bool,
+    /// Whether a write has come since then.
+    is_wanted: bool,
     doubt: Option<Box<Doubt>>,
     /// The size of the last wave if it left nothing waiting, and otherwise 0.
     callers: usize,
@@ -61,9 +67,33 @@ impl Sequence {
 
     /// Notes that the peer has been sent the replies to all but these steps, and that all of its input has been read.
     pub(super) fn caught_up(&mut self, unanswered: Range<StepId>) {
-        if self.told <= unanswered.start {
-            self.halted.end = self.halted.end.min(unanswered.end);
+        if unanswered.start < self.told {
+            return;
         }
+        // The rest of a pipeline may be on its way for any length of time, and looks like what follows the error.
+        match self.is_retired() {
+            true => self.is_told = true,
+            false => self.halted.end = self.halted.end.min(unanswered.end),
+        }
+    }
+
+    /// Notes that input has come while the steps from the `first` on had no reply, of which some may be `running`.
+    pub(super) fn note_input(&mut self, first: StepId, running: bool) {
+        self.pipelines |= running || first < self.told;
+    }
+
+    pub(super) fn note_write(&mut self) {
+        self.is_wanted |= self.is_told;
+    }
+
+    /// Whether it will run no more writes.
+    pub(super) fn is_retired(&self) -> bool {
+        self.pipelines && self.halted.end == StepId::MAX
+    }
+
+    /// Whether the peer has tried to write since it was told why it can't.
+    pub(super) fn is_wanted(&self) -> bool {
+        self.is_wanted
     }
 
     /// Notes a write of unknown outcome.
@@ -86,6 +116,10 @@ impl Sequence {
             }
             Doubt::Lasting => None,
         }
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
     }
 
     pub(super) fn end_doubt(&mut self) {

@@ -210,5 +210,5 @@ async fn a_pop_does_not_follow_a_write_of_its_pipeline_that_timed_out() {
     let replies = peer.first_lines(3).await;
     assert!(replies[0].starts_with("-NOTAPPLIED") && replies[1] == "$-1", "{replies:?}");
     assert!(replies[2].starts_with("-NOTAPPLIED"), "{replies:?}");
-    assert_eq!(peer.ask("BLPOP a 0").await, "*2|$1|a|$1|x|");
+    assert_eq!(gateway.connect().ask("BLPOP a 0").await, "*2|$1|a|$1|x|");
 }

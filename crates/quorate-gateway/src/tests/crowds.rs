@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
 
 use super::{Fate, Gateway, Peer, apply, each};
@@ -303,16 +303,38 @@ async fn a_shared_connections_transactions_recover_from_one_slow_call() {
     assert_eq!(replies[100..].iter().filter(|reply| *reply != "+OK").count(), 0);
 }
 
-/// How many of a shared connection's last 400 payments fail, if each transaction takes so many milliseconds.
+/// How many of a shared connection's last 400 payments fail, if each transaction takes so many milliseconds. As a
+/// library does, it connects again after a close. A payment that gets no reply has failed.
 async fn failed_payments(duration: u64) -> usize {
     let gateway = Gateway::new();
-    let mut peer = gateway.connect();
     gateway.state().usual_fate = Some(Fate::Needs(duration));
+    let connect = || {
+        let (mut reader, writer) = tokio::io::split(gateway.connect().stream);
+        let replies = async move {
+            let mut replies = String::new();
+            reader.read_to_string(&mut replies).await.map(|_| replies)
+        };
+        (tokio::spawn(replies), writer, 0)
+    };
+    let mut connections = vec![connect()];
     for _ in 0..500 {
-        peer.send("MSET shop 1 payer 1\n").await;
+        if connections.last().unwrap().0.is_finished() {
+            connections.push(connect());
+        }
+        let (_, writer, sent) = connections.last_mut().unwrap();
+        writer.write_all(b"MSET shop 1 payer 1\n").await.unwrap();
+        *sent += 1;
         sleep(Duration::from_millis(20)).await;
     }
-    peer.first_lines(500).await[100..].iter().filter(|reply| *reply != "+OK").count()
+    sleep(crate::limits::DEFAULT_TIMEOUT).await;
+    let mut are_paid = Vec::new();
+    for (replies, mut writer, sent) in connections {
+        writer.shutdown().await.unwrap();
+        let replies = replies.await.unwrap().unwrap();
+        let mut replies = replies.lines();
+        are_paid.extend((0..sent).map(|_| replies.next() == Some("+OK")));
+    }
+    are_paid[100..].iter().filter(|is_paid| !**is_paid).count()
 }
 
 #[apply(both_modes)]

@@ -31,7 +31,7 @@ async fn waiting_in_a_keys_line_counts_toward_the_timeout() {
     let replies = answered_in_time(&gateway, "GET k\nINCR k\n".into()).await;
     assert_eq!(count(&replies, "-UNKNOWN"), 1);
 
-    gateway.started();
+    let gateway = Gateway::new();
     gateway.script([Fate::After(1400)]);
     let replies = answered_in_time(&gateway, "GET k\nINCR k\n".into()).await;
     assert_eq!((count(&replies, "-NOTAPPLIED"), gateway.started()), (1, vec!["get"]));
@@ -65,6 +65,9 @@ async fn a_barrier_that_times_out_refuses_only_what_waited_behind_it() {
         peer.send("EVAL return 1 k\n".to_owned() + &each("INCR", waiting)).await;
         let replies = peer.first_lines(1 + waiting).await;
         assert_eq!((count(&replies, "-UNKNOWN"), count(&replies, "-NOTAPPLIED")), (1, waiting));
+        if waiting > 0 {
+            gateway.renew(&mut peer);
+        }
         assert_eq!(peer.ask("GET a|SET b 1|SETTLE k").await, "$-1|+OK|$-1|");
     }
 }
@@ -154,6 +157,7 @@ async fn go_redis_gets_every_reply_to_its_writes_before_it_sends_them_again() {
         assert!(updates == 0 || began.elapsed() < STOCK_TIMEOUT, "{:?}", began.elapsed());
         assert_eq!(count(&replies, ":") + count(&replies, "-ERR"), updates);
         sleep(STOCK_TIMEOUT / 8).await;
+        gateway.renew(&mut peer);
         assert_eq!(peer.ask("incr next").await, ":1|");
     }
 }
@@ -220,6 +224,7 @@ async fn writes_that_lay_in_the_socket_of_a_paused_gateway_are_not_applied() {
     assert_eq!(waiting.replies().await, format!("$1|1|{EXPIRED}"));
     assert!(gone.replies().await == EXPIRED.repeat(5000));
     assert_eq!(gateway.started(), ["get"]);
+    gateway.renew(&mut waiting);
     assert_eq!(waiting.ask("SET k 3|QUIT").await, "+OK|+OK|");
 }
 

@@ -21,6 +21,7 @@ async fn a_write_that_waited_through_a_pause_is_refused_behind_any_number_of_rea
         let replies = peer.first_lines(reads + 1).await;
         assert!(replies[reads].starts_with("-NOTAPPLIED"), "{} behind {reads}", replies[reads]);
         sleep(DEFAULT_TIMEOUT).await;
+        gateway.renew(&mut peer);
         assert_eq!(peer.ask("GET k|SET k new").await, "$-1|+OK|");
     }
 }

@@ -156,6 +156,8 @@ async fn each_command_past_the_backlog_is_refused_and_the_connection_lives() {
     let refusal = "-NOTAPPLIED the pipeline is too long to be sent before its replies are read";
     assert_eq!(replies, ["$10000", refusal]);
     assert!(peer.ask("INCR n|EXEC").await.starts_with("+QUEUED|-EXECABORT"));
+    assert_eq!(peer.ask("GET n").await, "$-1|");
+    gateway.renew(&mut peer);
     assert_eq!(peer.ask("INCR n").await, ":1|");
 }
 

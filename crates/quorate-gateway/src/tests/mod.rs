@@ -47,6 +47,7 @@ mod pauses;
 mod quotas;
 mod refusals;
 mod remedies;
+mod retirement;
 mod snapshots;
 mod stalls;
 mod transactions;
@@ -524,6 +525,13 @@ impl Gateway {
         self.0.arrivals.sender(6 + self.state().connections, &self.0.stopping)
     }
 
+    /// Gives a peer whose pipeline has failed the connection on which it can write again.
+    fn renew(&self, peer: &mut Peer) {
+        if self.0.is_ordered {
+            *peer = self.connect();
+        }
+    }
+
     fn connect_as(&self, sender: Arc<Sender>) -> Peer {
         let (stream, theirs) = tokio::io::duplex(1 << 16);
         Peer { stream, task: tokio::spawn(self.serve(theirs, sender)) }
@@ -560,6 +568,14 @@ impl Peer {
             timeout(Duration::from_secs(1), self.stream.read_buf(&mut bytes)).await
         {}
         String::from_utf8(bytes).unwrap().replace("\r\n", "|")
+    }
+
+    /// The same, for all that comes before the connection closes.
+    async fn replies_until_closed(&mut self) -> String {
+        let mut replies = String::new();
+        let read = timeout(Duration::from_secs(3600), self.stream.read_to_string(&mut replies));
+        read.await.expect("it closes").unwrap();
+        replies.replace("\r\n", "|")
     }
 
     /// The first lines of the next `count` replies, none of which may be an array.

@@ -44,6 +44,7 @@ async fn a_write_far_behind_is_refused_once_its_key_has_been_settled_or_overwrit
             let expected = transactions..=transactions + usize::from(IS_ORDERED.get());
             assert_eq!(Vec::from_iter(refused.map(|(place, _)| place)), Vec::from_iter(expected));
             assert_eq!(other.ask("GET k").await, value);
+            gateway.renew(&mut shared);
             assert_eq!(shared.ask("SET k 3").await, "+OK|");
         }
     }

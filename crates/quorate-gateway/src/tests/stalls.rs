@@ -43,7 +43,7 @@ async fn a_write_that_has_waited_out_a_stall_replaces_no_later_one() {
     let (gateway, mut peer) = stalled("ioredis", "SET k old\nSET j old\n").await;
     assert_eq!(gateway.sibling(0).connect().ask("MSET k new i 1").await, "+OK|");
     sleep(STALL).await;
-    let replies = peer.ask("MGET k j").await;
+    let replies = peer.replies().await + &gateway.connect().ask("MGET k j").await;
     // Nothing shows that another gateway's overwrite came later, so in order no write may follow the ended one.
     let (second, j) =
         if crate::tests::IS_ORDERED.get() { ("-NOTAPPLIED", "$-1") } else { ("+OK", "$3|old") };

@@ -15,7 +15,7 @@ const MOMENT: Duration = Duration::from_millis(2);
 
 impl Peer {
     /// The first words of the replies to these commands, none of which may be an array.
-    async fn codes(&mut self, commands: &str) -> String {
+    pub(super) async fn codes(&mut self, commands: &str) -> String {
         self.send(commands.replace('|', "\n") + "\n").await;
         let lines = self.first_lines(commands.split('|').count()).await;
         Vec::from_iter(lines.iter().filter_map(|line| line.split(' ').next())).join("|")
@@ -124,7 +124,6 @@ async fn a_write_of_unknown_outcome_is_ended_before_the_next_command() {
         ("SET a 1", Fate::Stalled, &["settle", "get"][..]),
         ("MSET a 1 b 1", Fate::Undecided, &["resolve", "get"]),
         ("MSET a 1 b 1", Fate::Stalled, &["settle", "get"]),
-        ("SET a 1|SET b 1", Fate::Undecided, &["resolve", "get"]),
     ] {
         let gateway = Gateway::new();
         let mut peer = gateway.connect();
@@ -153,7 +152,9 @@ async fn nothing_runs_while_a_write_stays_in_doubt() {
         sleep(DEFAULT_TIMEOUT).await;
         gateway.started();
         gateway.state().usual_fate = Some(fate);
-        assert_eq!(peer.codes("DEL lock|GET b").await, "-NOTAPPLIED|-NOTAPPLIED");
+        for command in ["DEL lock", "GET b"] {
+            assert_eq!(peer.codes(command).await, "-NOTAPPLIED");
+        }
         assert!(gateway.started().iter().all(|kind| *kind == "settle"), "{fate:?}");
     }
     gateway.state().usual_fate = None;
@@ -212,9 +213,10 @@ async fn no_write_follows_one_that_failed_through_no_fault_of_its_own() {
             peer.ask("SET lock 1").await;
             gateway.script([fate]);
             let codes = peer.codes(&format!("{first}|PING|DEL lock|SET c 1")).await;
-            let rest = codes.split_once('|').unwrap().1.replace("-NOTAPPLIED", "");
-            assert_eq!(rest.trim_matches('|'), "+PONG", "{first} {fate:?}");
-            assert_eq!(peer.codes("DEL lock").await, ":1", "{first} {fate:?}");
+            let (_, rest) = codes.split_once("|+PONG|").unwrap();
+            assert_eq!(rest, "-NOTAPPLIED|-NOTAPPLIED", "{first} {fate:?}");
+            assert!(!codes.contains("+OK"), "{first} {fate:?}");
+            assert_eq!(gateway.connect().codes("DEL lock").await, ":1", "{first} {fate:?}");
         }
     }
 }
@@ -236,7 +238,7 @@ async fn no_write_follows_one_that_another_connection_has_ended() {
             let replies = peer.first_lines(3).await;
             assert!(replies[1].starts_with("-NOTAPPLIED another connection"), "{replies:?}");
             assert_eq!(other.codes("EXISTS a b c").await, ":0", "{write} {early} {late}");
-            assert_eq!(peer.codes("INCR b").await, ":1");
+            assert_eq!(gateway.connect().codes("INCR b").await, ":1");
         }
     }
 }
@@ -307,18 +309,18 @@ async fn no_write_follows_one_that_was_refused_for_its_pipelines_length() {
     let replies = peer.first_lines(10_001).await;
     assert!(replies[10_000].starts_with("-NOTAPPLIED the pipeline is too long"));
     assert_eq!(peer.codes("ck").await, "-NOTAPPLIED");
-    assert_eq!(peer.codes("DEL lock").await, ":0");
+    assert_eq!(peer.codes("DEL lock").await, "-NOTAPPLIED");
 }
 
 #[tokio::test(start_paused = true)]
-async fn writes_are_refused_until_the_input_is_empty_and_reads_go_on() {
+async fn later_writes_are_refused_and_reads_go_on() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
     gateway.script([Fate::Shed(10)]);
     peer.send("SET a 1\nGET b\nSET c").await;
     assert_eq!(peer.replies().await, "-NOTAPPLIED busy|$-1|");
     assert_eq!(peer.codes(" 1").await, "-NOTAPPLIED");
-    assert_eq!(peer.codes("SET c 1").await, "+OK");
+    assert_eq!(peer.codes("GET c|SET c 1").await, "$-1|-NOTAPPLIED");
 }
 
 #[tokio::test(start_paused = true)]
@@ -336,7 +338,7 @@ async fn no_write_follows_one_that_found_no_memory() {
     peer.send([request(&["SET", "a", &"v".repeat(MAX_VALUE)]), "SET b 1\n".into()].concat()).await;
     let replies = peer.first_lines(2).await;
     assert!(replies[1].starts_with("-NOTAPPLIED an earlier write"), "{replies:?}");
-    assert_eq!(peer.codes("SET b 1").await, "+OK");
+    assert_eq!(gateway.connect().codes("SET b 1").await, "+OK");
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,6 +22,23 @@ fn a_watch_that_timed_out_takes_no_later_version() {
 }
 
 #[test]
+fn no_write_follows_an_exec_whose_watch_has_failed() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = Gateway::start(&dev);
+    let mut peer = Peer::connect(gateway.address);
+
+    super::signal_two(&dev, Signal::STOP);
+    let watched = peer.ask("WATCH payer");
+    super::signal_two(&dev, Signal::CONT);
+    assert!(watched.starts_with("-NOTAPPLIED "), "{watched}");
+
+    eventually("the replicas answer", || peer.ask("GET payer") == "$-1");
+    assert_eq!([peer.ask("MULTI"), peer.ask("DECR payer")], ["+OK", "+QUEUED"]);
+    assert!(peer.ask("EXEC\r\nINCR payee").starts_with("-EXECABORT "));
+    assert!(peer.reply().starts_with("-NOTAPPLIED an earlier write"));
+}
+
+#[test]
 fn every_write_of_the_same_value_fails_a_watch_and_nothing_else_does() {
     let dev = Dev::start("--gateways 0");
     let gateway = Gateway::start(&dev);
