@@ -381,7 +381,8 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
             ANONYMOUS_BYTES
         };
         self.pipeline.is_full(limit, self.output.len())
-            || self.session.pop.is_some() && !self.pipeline.is_refusing()
+            || (self.session.pop.is_some() || self.session.sent.compiler.is_busy())
+                && !self.pipeline.is_refusing()
     }
 
     fn peer_sent(&mut self, bytes: usize) {
@@ -405,6 +406,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
                 }
                 return Ok(Intake::Ended);
             }
+            self.session.sent.compiler.poll(cx);
             if self.is_full() {
                 self.pipeline.lanes.deadlines.filled(arrival);
                 // Otherwise only a read tells whether any input waits.
@@ -454,6 +456,10 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
             Ok(Some(Parsed::Request(_))) if self.pipeline.is_refusing() => {
                 self.session.skip(self.parser.words());
                 self.pipeline.refuse();
+                return true;
+            }
+            Ok(Some(Parsed::Request(size))) if self.session.defers(self.parser.words()) => {
+                self.parser.hold(size);
                 return true;
             }
             Ok(Some(Parsed::Request(size))) => (self.session.interpret(self.parser.words()), size),

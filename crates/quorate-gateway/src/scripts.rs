@@ -1,6 +1,7 @@
 //! `EVAL` and its family. The `cache` keeps the compiled scripts, and what their [runs](crate::runs) have shown.
 
 mod cache;
+mod compiler;
 mod sent;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use quorate_commands::{check_keys, integer, is};
 use quorate_scripts::{Invocation, Script, Seed};
 
 use self::cache::{Cache, Habits};
+pub(crate) use self::compiler::Compiler;
 pub(crate) use self::sent::Sent;
 use crate::resp::{Reply, unknown_subcommand};
 use crate::users::{PackedPermit, Permit};
@@ -23,6 +25,9 @@ const DJANGO_INCREMENTS: [&str; 2] = [
     "\nlocal exists = redis.call('EXISTS', KEYS[1])\nif (exists == 1) then\n\
      return redis.call('INCRBY', KEYS[1], ARGV[1])\nelse return false end\n",
 ];
+
+/// No shorter source takes a millisecond to compile.
+const SHORT: usize = 2 << 10;
 
 /// What a gateway's connections share.
 #[derive(Default)]
@@ -79,6 +84,30 @@ impl Scripts {
         Sent::new(self.kept.clone())
     }
 
+    /// Begins to compile the source in a request, if that is new and slow to compile, and its sender `is_allowed`.
+    pub(crate) fn compile_aside(
+        &self,
+        words: &[Bytes],
+        is_allowed: impl FnOnce() -> bool,
+    ) -> Compiler {
+        let source = match words {
+            [_, source, _, ..]
+                if source.len() > SHORT && (is(&words[0], "eval") || is(&words[0], "eval_ro")) =>
+            {
+                source
+            }
+            [name, word, source]
+                if source.len() > SHORT && is(name, "script") && is(word, "load") =>
+            {
+                source
+            }
+            _ => return Compiler::Idle,
+        };
+        let is_slow =
+            self.cache.with_source(source).is_none() && Script::is_slow_to_compile(source);
+        if is_slow && is_allowed() { Compiler::begin(source.clone()) } else { Compiler::Idle }
+    }
+
     /// One that `is_queued` in a transaction may be among those that its connection has `sent`.
     pub(crate) fn parse(
         &self,
@@ -91,7 +120,10 @@ impl Scripts {
         let own = || sent.find(&arguments[0]).filter(|_| is_queued);
         let (script, habits) = match form.by_digest {
             true => self.cache.find(&arguments[0]).or_else(own).ok_or_else(no_script)?,
-            false => self.cache.add(&arguments[0], false).inspect(|it| sent.keep(it))?,
+            false => {
+                let entry = self.cache.add_by(&mut sent.compiler, &arguments[0], false);
+                entry.inspect(|it| sent.keep(it))?
+            }
         };
         let is_read_only = form.is_read_only || script.is_read_only();
         let (keys, arguments, seed) = (keys.into(), rest.into(), rand::random());
@@ -120,12 +152,12 @@ impl Scripts {
     }
 
     /// `SCRIPT`.
-    pub(crate) fn manage(&self, arguments: &[Bytes]) -> Reply {
+    pub(crate) fn manage(&self, arguments: &[Bytes], compiler: &mut Compiler) -> Reply {
         let (word, rest) = (&arguments[0], &arguments[1..]);
         let known = ["load", "exists", "show", "flush", "kill"];
         match (known.into_iter().find(|name| is(word, name)), rest) {
             (None, _) => unknown_subcommand(word),
-            (Some("load"), [source]) => match self.cache.add(source, true) {
+            (Some("load"), [source]) => match self.cache.add_by(compiler, source, true) {
                 Ok((script, _)) => Reply::Bulk(Bytes::copy_from_slice(script.digest())),
                 Err(error) => error,
             },
@@ -156,10 +188,10 @@ impl Eval {
         &self.invocation.keys
     }
 
-    /// It is `None` for a slow script.
+    /// It is `None` for a script that is slow to run or to compile, since a home would do either on a shared thread.
     pub(crate) fn pack(&self) -> Option<PackedEval> {
         let Invocation { script, keys, arguments, seed } = &self.invocation;
-        (!self.habits.is_slow.get()).then(|| PackedEval {
+        (!self.habits.is_slow.get() && !script.was_slow_to_compile()).then(|| PackedEval {
             source: script.source().clone(),
             keys: keys.clone(),
             arguments: arguments.clone(),

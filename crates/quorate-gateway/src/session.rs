@@ -18,7 +18,7 @@ use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::resp::{Protocol, Reply, integer, ping, quote, unknown_subcommand};
-use crate::scripts::{Eval, Form, Scripts, Sent, no_script, split_keys};
+use crate::scripts::{Compiler, Eval, Form, Scripts, Sent, no_script, split_keys};
 use crate::transaction::Transaction;
 use crate::users::{self, DEFAULT_USER, Login, NOPERM, Rights, Users};
 
@@ -32,7 +32,7 @@ pub(crate) struct Session {
     /// Present while it is `authenticated`.
     login: Option<Login>,
     scripts: Arc<Scripts>,
-    sent: Sent,
+    pub(crate) sent: Sent,
     /// The gateway's connections.
     pub(crate) arrivals: Weak<Arrivals>,
     pub(crate) listings: Weak<Listings>,
@@ -95,6 +95,16 @@ impl Session {
         }
     }
 
+    /// Whether a request must first wait for its script to be compiled on another thread. It must then be given again.
+    pub(crate) fn defers(&mut self, words: &[Bytes]) -> bool {
+        if let (Compiler::Idle, Some(login)) = (&self.sent.compiler, &self.login) {
+            let is_allowed =
+                || login.rights().check(&words[0].to_ascii_lowercase(), &words[1..]).is_ok();
+            self.sent.compiler = self.scripts.compile_aside(words, is_allowed);
+        }
+        self.sent.compiler.is_busy()
+    }
+
     /// Interprets a request of one word or more. Returns `None` if it deserves no reply, or is a blocking pop.
     pub(crate) fn interpret<'a>(&mut self, words: &'a [Bytes]) -> Option<Plan<'a>> {
         let (name, arguments) = words.split_first()?;
@@ -112,12 +122,14 @@ impl Session {
                 Err(self.refuse(self.library.unsupported(self.protocol, command::unknown(name))))
             }
         };
+        self.sent.compiler = Compiler::Idle;
         self.pop.is_none().then_some(Plan { command, work })
     }
 
     /// Passes over a request that is refused unread, but keeps what it means for later ones.
     pub(crate) fn skip(&mut self, words: &[Bytes]) {
         let Some((name, arguments)) = words.split_first() else { return };
+        self.sent.compiler = Compiler::Idle;
         self.note_intent(name, arguments);
         self.is_spoiled |= self.in_transaction;
         self.note_refused(name);
@@ -535,7 +547,7 @@ impl Session {
     }
 
     pub(crate) fn script(&mut self, arguments: &[Bytes]) -> Reply {
-        self.scripts.manage(arguments)
+        self.scripts.manage(arguments, &mut self.sent.compiler)
     }
 
     pub(crate) fn select(&mut self, arguments: &[Bytes]) -> Reply {

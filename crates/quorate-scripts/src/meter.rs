@@ -40,12 +40,20 @@ pub(crate) struct Meter {
     next_check: Cell<Instant>,
     /// The thread's CPU time at the first check. A quick run has none.
     first_cpu: Cell<Option<Duration>>,
+    /// The bytes outside the heap of the steps that wait for a function of the script's.
+    suspended: Cell<usize>,
 }
 
 impl Meter {
     pub(crate) fn new(limits: Limits) -> Self {
-        let (stop, first_cpu) = Default::default();
-        Self { limits: limits.into(), stop, next_check: Instant::now().into(), first_cpu }
+        let (stop, first_cpu, suspended) = Default::default();
+        Self {
+            limits: limits.into(),
+            stop,
+            next_check: Instant::now().into(),
+            first_cpu,
+            suspended,
+        }
     }
 
     pub(crate) fn begin(&self, limits: Limits) {
@@ -114,8 +122,17 @@ impl Meter {
         self.fit(bytes).and_then(|()| self.tick())
     }
 
-    /// The same with no look at the clock, for a step whose time is bounded by those bytes.
+    /// Lets a step that has built `bytes` outside the heap `call` the script, whose own steps must fit beside those.
+    pub(crate) fn suspend<T>(&self, bytes: usize, call: impl FnOnce() -> T) -> T {
+        let outer = self.suspended.replace(self.suspended.get() + bytes);
+        let result = call();
+        self.suspended.set(outer);
+        result
+    }
+
+    /// Like [`hold`](Self::hold), with no look at the clock, for a step whose time is bounded by those bytes.
     pub(crate) fn fit(&self, bytes: usize) -> mlua::Result<()> {
+        let bytes = bytes.saturating_add(self.suspended.get());
         match self.stop.get().or((bytes > self.limits.get().memory).then_some(Stop::Memory)) {
             Some(cause) => Err(self.stop(cause)),
             None => Ok(()),

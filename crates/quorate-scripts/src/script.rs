@@ -5,7 +5,7 @@ use bytes::Bytes;
 use mlua::chunk::ChunkMode;
 use mlua::{Lua, LuaOptions, StdLib};
 
-use crate::source::prepare;
+use crate::source::{FEW_JUMPS, prepare};
 
 /// The most bytes of a script. The compiler can't be interrupted, so this bounds its time.
 pub const MAX_SOURCE: usize = 256 << 10;
@@ -22,6 +22,7 @@ pub struct Script {
     source: Bytes,
     digest: Digest,
     is_read_only: bool,
+    was_slow: bool,
     /// Only this crate's compiler makes it. The interpreter trusts it.
     pub(crate) bytecode: Vec<u8>,
 }
@@ -41,7 +42,8 @@ impl Script {
             return Err(format!("a script may have {MAX_SOURCE} bytes"));
         }
         let (is_read_only, body) = split_shebang(source)?;
-        let bytecode = bytecode(&prepare(body)?).map_err(|error| {
+        let (prepared, jumps) = prepare(body)?;
+        let bytecode = bytecode(&prepared).map_err(|error| {
             let cause = match error {
                 mlua::Error::SyntaxError { message, .. } => message,
                 other => other.to_string(),
@@ -49,7 +51,18 @@ impl Script {
             format!("Error compiling script (new function): {cause}")
         })?;
         let (source, digest) = (Bytes::copy_from_slice(source), digest_of(source));
-        Ok(Self { source, digest, is_read_only, bytecode })
+        Ok(Self { source, digest, is_read_only, was_slow: jumps > FEW_JUMPS, bytecode })
+    }
+
+    /// Whether to compile `source` could take far longer than to read it.
+    pub fn is_slow_to_compile(source: &[u8]) -> bool {
+        let body = split_shebang(source).ok().filter(|_| source.len() <= MAX_SOURCE);
+        body.is_some_and(|(_, body)| prepare(body).is_ok_and(|(_, jumps)| jumps > FEW_JUMPS))
+    }
+
+    /// The same for its own source.
+    pub fn was_slow_to_compile(&self) -> bool {
+        self.was_slow
     }
 
     /// Its source.

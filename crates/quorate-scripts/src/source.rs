@@ -6,13 +6,15 @@
 /// The most words that compile to a jump in a list. So many take the compiler about 0.1 s.
 const MAX_JUMPS: usize = 8192;
 const JUMPS: [&[u8]; 4] = [b"and", b"or", b"elseif", b"break"];
+/// With no more than these, the compiler's time is in proportion to the source's length.
+pub(crate) const FEW_JUMPS: usize = 256;
 
-/// Lines keep their numbers. Malformed source stays malformed, for the compiler to report.
-pub(crate) fn prepare(mut source: &[u8]) -> Result<Vec<u8>, String> {
+/// Lines keep their numbers. Malformed source stays malformed, for the compiler to report. It also counts the jumps.
+pub(crate) fn prepare(mut source: &[u8]) -> Result<(Vec<u8>, usize), String> {
     let (mut out, mut jumps) = (Vec::with_capacity(source.len()), 0);
     loop {
         let length = match source {
-            [] if jumps <= MAX_JUMPS => return Ok(out),
+            [] if jumps <= MAX_JUMPS => return Ok((out, jumps)),
             [] => {
                 return Err(format!("a script may have {MAX_JUMPS} of and, or, elseif and break"));
             }

@@ -236,6 +236,12 @@ fn no_script_passes_its_memory() {
         "local t = {} while true do t = {t} end",
         "local s = 'a' while true do s = s .. s end",
         "string.rep('a', 1e4):gsub('', string.rep('b', 1e4))",
+        // Each level holds a megabyte, which it has built or has copied from its text.
+        "local s = string.rep('a', 1e6) \
+         local function g(n) string.gsub('ab', '.', function(c) \
+         if c == 'a' then return s elseif n > 0 then g(n - 1) end error('enough') end) end g(20)",
+        "local s = string.rep('a', 1e6) .. 'b' \
+         local function g(n) s:gsub('b', function() if n > 0 then g(n - 1) end error('enough') end) end g(20)",
         "table.insert({1}, -2 ^ 31, 1)",
         "table.insert({1}, 2 ^ 31 + 1, 1)",
         &format!("{holes} table.insert(t, 1, 1)"),

@@ -72,6 +72,8 @@ enum State {
     Name(usize),
     /// Within a refused request, with this much of a word to discard.
     Skip(usize),
+    /// After a request of this size, which is to be given again.
+    Held(usize),
 }
 
 pub(crate) struct Parser {
@@ -109,6 +111,11 @@ impl Parser {
         &self.words
     }
 
+    /// Has the next call of `parse` give the last request again, which had this `size`.
+    pub(crate) fn hold(&mut self, size: usize) {
+        (self.state, self.size) = (State::Held(size), size);
+    }
+
     /// Whether it has seen no part of the next request.
     pub(crate) fn is_between_requests(&self) -> bool {
         matches!(self.state, State::Start { scanned: 0 })
@@ -133,6 +140,10 @@ impl Parser {
     ) -> Result<Option<Parsed>, Violation> {
         loop {
             match self.state {
+                State::Held(size) => {
+                    (self.state, self.size) = (State::Start { scanned: 0 }, 0);
+                    return Ok(Some(Parsed::Request(size)));
+                }
                 State::Start { scanned } => {
                     self.forget_words();
                     if input.first() == Some(&b'*') {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use lru::LruCache;
 use quorate_scripts::{Digest, Script, digest_of};
 
+use super::Compiler;
 use crate::resp::Reply;
 
 /// The most memory for the scripts of `SCRIPT LOAD`, and again for those of `EVAL`.
@@ -83,13 +84,27 @@ impl Cache {
         on(&self.loaded).or_else(|| on(&self.evaluated))
     }
 
+    /// SHA-1 has collisions, and a caller that sends a source gets that source run.
+    pub(super) fn with_source(&self, source: &[u8]) -> Option<Entry> {
+        self.find(&digest_of(source)).filter(|it| it.0.source() == source)
+    }
+
     /// Finds or compiles the script with this source.
     pub(crate) fn add(&self, source: &[u8], is_loaded: bool) -> Result<Entry, Reply> {
-        // SHA-1 has collisions, and a caller that sends a source gets that source run.
-        let entry = match self.find(&digest_of(source)).filter(|it| it.0.source() == source) {
+        self.add_by(&mut Compiler::Idle, source, is_loaded)
+    }
+
+    /// The same for a connection's request.
+    pub(super) fn add_by(
+        &self,
+        compiler: &mut Compiler,
+        source: &[u8],
+        is_loaded: bool,
+    ) -> Result<Entry, Reply> {
+        let entry = match self.with_source(source) {
             Some(entry) if !is_loaded => return Ok(entry),
             Some(entry) => entry,
-            None => (Script::compile(source).map_err(Reply::error)?.into(), Arc::default()),
+            None => (compiler.compile(source).map_err(Reply::error)?.into(), Arc::default()),
         };
         lock(if is_loaded { &self.loaded } else { &self.evaluated }).insert(entry.clone());
         Ok(entry)

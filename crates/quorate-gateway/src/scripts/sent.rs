@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use super::Compiler;
 use super::cache::{Entry, SHELF_BYTES};
 
 /// What one connection keeps. The oldest give way.
@@ -14,6 +15,8 @@ const MOST_SCRIPTS: usize = 128;
 const MOST_BYTES: usize = 1 << 20;
 
 pub(crate) struct Sent {
+    /// For the source that it is sending.
+    pub(crate) compiler: Compiler,
     entries: VecDeque<Entry>,
     bytes: usize,
     /// What all connections keep, with each script counted once.
@@ -22,7 +25,7 @@ pub(crate) struct Sent {
 
 impl Sent {
     pub(super) fn new(total: Arc<AtomicUsize>) -> Self {
-        Self { entries: VecDeque::new(), bytes: 0, total }
+        Self { compiler: Compiler::Idle, entries: VecDeque::new(), bytes: 0, total }
     }
 
     pub(super) fn find(&self, digest: &[u8]) -> Option<Entry> {

@@ -144,7 +144,9 @@ impl Replacement {
             Self::Function { function, is_lookup } => {
                 let captures =
                     if *is_lookup { vec![found.capture(0)?].into() } else { found.captures()? };
-                let value = function.call(captures).map_err(|error| meter.stop_for(&error))?;
+                meter.fit(out.len())?;
+                let value = meter.suspend(out.len(), || function.call(captures));
+                let value = value.map_err(|error| meter.stop_for(&error))?;
                 return found.append(value, out);
             }
         };

@@ -318,3 +318,35 @@ fn a_slow_script_that_could_not_end_in_time_is_not_started() {
         })
     });
 }
+
+#[test]
+fn scripts_that_are_slow_to_compile_are_compiled_on_threads_of_their_own() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "--threads 1");
+    let source = |tail| format!("local\ta\treturn\t{}{tail}", "a\tor\t".repeat(8190));
+    let mut peer = Peer::connect(gateway.address);
+    let process = std::path::PathBuf::from(format!("/proc/{}", gateway.process.0.id()));
+    let threads = std::fs::read_dir(process.join("task")).unwrap();
+    let old_threads = Vec::from_iter(threads.map(|it| it.unwrap().path()));
+    for number in 0..8 {
+        peer.send_words(&format!("EVAL {} 0", source(number.to_string())));
+    }
+    for command in ["EVAL {} 0", "SCRIPT LOAD {}"] {
+        peer.send_words(&command.replace("{}", &source(")".into())));
+    }
+    peer.send_words(&format!("SCRIPT LOAD {}", source("8".into())));
+    peer.send("PING");
+    (0..8).for_each(|number| assert_eq!(peer.reply(), format!(":{number}")));
+    (0..2).for_each(|_| assert!(peer.reply().starts_with("-ERR Error compiling")));
+    let digest = peer.reply();
+    assert_eq!([peer.reply(), peer.ask(&format!("EVALSHA {digest} 0"))], ["+PONG", ":8"]);
+
+    // A share of CPU time does not depend on how busy the machine is.
+    let ticks = |path: std::path::PathBuf| -> u64 {
+        let Ok(stat) = std::fs::read_to_string(path.join("stat")) else { return 0 };
+        let fields = stat.rsplit_once(") ").unwrap().1.split(' ');
+        fields.skip(11).take(2).map(|it| it.parse::<u64>().unwrap()).sum()
+    };
+    let (old, all) = (old_threads.into_iter().map(ticks).sum::<u64>(), ticks(process));
+    assert!(old < all / 2, "{old} of {all}");
+}
