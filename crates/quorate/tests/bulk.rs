@@ -1,5 +1,7 @@
 //! list, export, import, backup and restore, against running clusters.
 
+#[path = "bulk/clocks.rs"]
+mod clocks;
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/cluster.rs"]
 mod cluster;

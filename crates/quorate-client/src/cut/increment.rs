@@ -137,7 +137,7 @@ impl Increment {
         rounds.settings = settings.clone();
         match rounds.run(progress) {
             Ok(()) => {
-                let time = rounds.began_at.max(rounds.times.as_ref().map_or(0, |it| it.later));
+                let time = rounds.time().unwrap_or_default();
                 let floor = rounds.raise(&since.floor);
                 let (mark, given) = (Mark::new(floor, Vec::new()), since.given.clone());
                 Ok(Ok(Self { rows: Rows::new(client, rounds)?, mark, given, time }))
@@ -150,7 +150,7 @@ impl Increment {
         }
     }
 
-    /// Its instant, by the later of this machine's clock and the servers'.
+    /// Its instant, by the servers' clocks. That is known if its settings say that it needs the time.
     pub fn time(&self) -> Micros {
         self.time
     }

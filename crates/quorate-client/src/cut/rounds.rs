@@ -89,8 +89,8 @@ pub(super) struct Rounds {
     /// The clocks, as they were just before the last round began.
     pub(super) times: Result<Times, Error>,
     timed_at: Instant,
-    /// The wall clock at that moment, and that round's lists.
-    pub(super) began_at: Micros,
+    /// When that round began, and its lists.
+    began_at: Instant,
     lists: AllLists,
     /// The least time that a round's lists have taken.
     fastest: Micros,
@@ -134,12 +134,19 @@ impl Rounds {
             gets: Gets::new(client, settings, base, patience)?,
             times,
             timed_at,
-            began_at: 0,
+            began_at: timed_at,
             lists: AllLists::default(),
             fastest: Micros::MAX,
             hold: None,
             next_round: None,
         })
+    }
+
+    /// When the last round began. It counts on from clocks that the servers agreed with, since this machine's may have
+    /// jumped since.
+    pub(super) fn time(&self) -> Option<Micros> {
+        let since = self.began_at.duration_since(self.timed_at).as_micros() as Micros;
+        self.times.as_ref().ok().map(|it| it.later + since)
     }
 
     /// The floor for the changes after the last round, given the one that it had.
@@ -180,7 +187,7 @@ impl Rounds {
     fn begin_round(&mut self, round: u64, is_held: bool) {
         let now = Now::read();
         let hold = self.hold.map_or(LONGEST_HOLD, |(_, end)| end.saturating_sub(now.steady));
-        self.began_at = now.wall;
+        self.began_at = Instant::now();
         self.groups.values().for_each(|feeds| feeds.begin(round, is_held.then_some(hold)));
     }
 
@@ -218,7 +225,7 @@ impl Rounds {
     /// Begins `round` with new lists from every member of every group.
     fn open_feeds(&mut self, round: u64) -> Result<(), Stop> {
         self.groups.clear();
-        self.began_at = Now::read().wall;
+        self.began_at = Instant::now();
         let (layout, access) = (&self.map.layout, self.client.access());
         let firsts =
             BTreeMap::from_iter(layout.slots.iter().enumerate().rev().map(|(n, &it)| (it, n)));

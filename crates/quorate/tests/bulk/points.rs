@@ -55,7 +55,7 @@ pub fn with_a_key(groups: usize) -> TestCluster {
 }
 
 /// The text and the microseconds of each point's time. It has none while the check fails.
-fn points(cluster: &TestCluster) -> Vec<(String, u64)> {
+pub fn points(cluster: &TestCluster) -> Vec<(String, u64)> {
     let output = quorate(cluster, cluster.dir.path(), "check-backup b --identity key --json");
     let summary: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     let point = |it: &Value| (it["time"].as_str().unwrap().into(), it["time_us"].as_u64().unwrap());
@@ -74,7 +74,7 @@ pub fn next_point(cluster: &TestCluster, backup: &mut Running) -> String {
 }
 
 /// Restores the backup into a new namespace of `target`.
-fn restored(source: &TestCluster, target: &TestCluster, options: &str) -> Client {
+pub fn restored(source: &TestCluster, target: &TestCluster, options: &str) -> Client {
     let access =
         Owner::create(&target.map.cluster, &target.operator).unwrap().issue(Role::Writer, None);
     fs::remove_file(credential_file(target)).unwrap();

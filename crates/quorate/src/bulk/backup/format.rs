@@ -152,7 +152,7 @@ pub(super) struct Step {
     pub(super) number: u64,
     /// The hash of the step before. It has none if the changes since then are not known.
     pub(super) previous: Option<Hash>,
-    /// It is later than that step's.
+    /// It is later than that step's, unless a wrong clock gave that.
     pub(super) time: Micros,
     pub(super) changes: Records,
     /// Where the next step goes on.

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorate_protocol::map::{SLOTS, SlotSet};
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{Micros, Now, SECOND};
 
 use super::folder::Folder;
 use super::format::{File, Hash, Link, Name, Origin, Part, Range, Step};
@@ -25,6 +25,12 @@ pub(super) struct Parts {
     pub(super) ranges: Vec<(Part, SlotSet)>,
     /// The oldest are first.
     pub(super) changes: Vec<Part>,
+}
+
+/// Whether a step's time is further ahead of `now` than right clocks differ. Release 0.5.0 wrote such steps after its
+/// machine's clock had jumped.
+pub(super) fn is_misdated(time: Micros, now: Micros) -> bool {
+    time > now.saturating_add(5 * SECOND)
 }
 
 fn foreign(folder: &Folder, name: Name) -> String {
@@ -82,6 +88,8 @@ impl Points<'_> {
     pub(super) fn find(&self, time: Micros) -> Result<Point> {
         let (mut doubt, mut first_point, mut earliest) = (None, None, None);
         let mut later = None::<u64>;
+        // The time of the earliest step so far, which is later than `time`.
+        let mut next_time = None;
         for &number in self.numbers.iter().rev() {
             if later.replace(number).is_some_and(|later| later != number + 1) {
                 doubt = doubt.or(self.step(number + 1).err());
@@ -96,9 +104,22 @@ impl Points<'_> {
             if first_point.get_or_insert(step.body.first_point).is_none_or(|first| number < first) {
                 break;
             } else if step.body.time > time {
-                doubt = None;
+                (doubt, next_time) = (None, Some(step.body.time));
                 earliest = step.body.is_point().then_some(step.body.time).or(earliest);
             } else if step.body.is_point() {
+                let is_exact = step.body.time == time;
+                let step = match next_time {
+                    Some(next) if !is_exact && is_misdated(next, Now::read().wall) => bail!(
+                        "the backup's times jump from {} to {}, which is yet to come. So a clock is or was \
+                         wrong, and --at needs one of the times that check-backup lists",
+                        date(step.body.time),
+                        date(next)
+                    ),
+                    None if time < Micros::MAX && is_misdated(time, step.body.time) => self
+                        .dated(time, first_point.flatten().unwrap_or(number)..number)
+                        .unwrap_or(step),
+                    _ => step,
+                };
                 return doubt.map_or_else(|| self.point(step), Err);
             }
         }
@@ -108,6 +129,12 @@ impl Points<'_> {
             }
             None => anyhow!(self.unfinished()),
         }))
+    }
+
+    /// The point with just this time. One that is misdated lies before points with earlier times.
+    fn dated(&self, time: Micros, numbers: std::ops::Range<u64>) -> Option<File<Step>> {
+        let mut steps = self.numbers.range(numbers).rev().filter_map(|it| self.step(*it).ok());
+        steps.find(|it| it.body.time == time && it.body.is_point())
     }
 
     fn point(&self, File { origin, body, link }: File<Step>) -> Result<Point> {

@@ -6,12 +6,12 @@ use anyhow::{Context, Result};
 use quorate_client::cut::{Increment, Mark, Missed, Record, Settings, Unavailable};
 use quorate_client::{Client, Error, Reason};
 use quorate_protocol::map::SLOTS;
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::Micros;
 
 use super::directory::{Directory, Survey};
 use super::format::{File, Link, Records, Step};
 use super::index;
-use super::points::Parts;
+use super::points::{Parts, is_misdated};
 use crate::bulk::source::{Reading, Skipped};
 
 /// The ranges are copied again once the changes since them take more room than they do, and than this.
@@ -46,6 +46,12 @@ pub(super) fn next(last: &File<Step>) -> Step {
     }
 }
 
+/// The time of a step that is made `now`, given the least that would follow the last step's. Times rise, unless a wrong
+/// clock gave the last.
+fn dated(now: Micros, least: Micros) -> Micros {
+    if is_misdated(least, now) { now } else { now.max(least) }
+}
+
 impl Steps<'_> {
     /// Writes a step that builds on none, so that every slot is copied after it.
     pub(super) fn begin(&self, last: Option<&File<Step>>) -> Result<()> {
@@ -58,7 +64,7 @@ impl Steps<'_> {
         let step = Step {
             number,
             previous: None,
-            time: time.max(Now::read().wall),
+            time: dated(self.client.times([]).wait()?.later, time),
             changes,
             mark,
             ranges,
@@ -102,7 +108,7 @@ impl Steps<'_> {
                 return Ok(Err(why));
             }
         };
-        let mut step = Step { time: increment.time().max(last.body.time + 1), ..next(last) };
+        let mut step = Step { time: dated(increment.time(), last.body.time + 1), ..next(last) };
         let (mut writer, mut skipped) = (self.directory.part_writer(step.number), 0);
         while let Some((id, record)) = increment.next_key()? {
             skipped += u64::from(record.is_err());
@@ -163,6 +169,7 @@ impl Steps<'_> {
     fn first_point(&self, step: &Step) -> u64 {
         let first = step.first_point.unwrap_or(step.number);
         let later = (first + 1..step.number).filter_map(|it| self.directory.step(it).ok());
+        let later = later.filter(|it| !is_misdated(it.body.time, step.time));
         let old = later.take_while(|it| it.body.time <= self.kept_from(step.time));
         old.filter(|it| it.body.is_point()).last().map_or(first, |it| it.link.step)
     }
@@ -171,7 +178,8 @@ impl Steps<'_> {
     fn is_stale(&self, survey: &Survey, now: Micros) -> bool {
         let copied: u64 = survey.ranges.iter().map(|(_, range)| range.records.length()).sum();
         let is_due = survey.changed_bytes > copied.max(LEAST_CHANGES)
-            || survey.base_time < self.kept_from(now);
+            || survey.base_time < self.kept_from(now)
+            || is_misdated(survey.base_time, now);
         is_due && survey.copied_from(survey.last.body.copy_from).count() == SLOTS
     }
 }
