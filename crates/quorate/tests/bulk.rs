@@ -5,6 +5,8 @@ mod clocks;
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/cluster.rs"]
 mod cluster;
+#[path = "bulk/expired.rs"]
+mod expired;
 #[path = "bulk/exports.rs"]
 mod exports;
 #[path = "bulk/from_redis.rs"]

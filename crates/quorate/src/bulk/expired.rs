@@ -7,7 +7,7 @@ use serde_json::Value;
 use crate::output::{count, note};
 
 #[derive(Default)]
-pub(super) struct Expired(usize);
+pub(super) struct Expired(pub(super) usize);
 
 impl Expired {
     pub(super) fn count(&mut self, entry: &Whole) {

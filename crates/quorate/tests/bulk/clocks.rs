@@ -4,34 +4,32 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use quorate_member::{Event, Machine, Output as Action};
+use quorate_member::{Machine, Output as Action};
 use quorate_protocol::time::{Now, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::Reply;
 use quorate_replica::Replica;
 
 use super::cluster::{Meddled, Meddler};
 use super::points::{Running, follow, next_point, points, restored, with_a_key};
 use super::*;
 
-/// Shows each event to a function, which may change its time.
+/// Shows each reply to a function, which may change it.
 #[derive(Clone)]
 struct Observer<F>(F);
 
-impl<F: Fn(&mut Now, &Event) + Clone + Send + 'static> Meddler for Observer<F> {
-    fn handle(&mut self, replica: &mut Replica, mut now: Now, event: Event) {
-        self.0(&mut now, &event);
-        replica.handle(now, event);
-    }
-
+impl<F: Fn(&mut Reply)> Meddler for Observer<F> {
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Action>) {
+        let earlier = outputs.len();
         replica.poll(now, outputs);
+        for output in &mut outputs[earlier..] {
+            if let Action::Reply(_, reply) = output {
+                self.0(reply);
+            }
+        }
     }
 }
 
-fn observe(
-    cluster: &mut TestCluster,
-    see: impl Fn(&mut Now, &Event) + Clone + Send + Sync + 'static,
-) {
+fn observe(cluster: &mut TestCluster, see: impl Fn(&mut Reply) + Clone + Send + Sync + 'static) {
     for at in 0..cluster.servers.len() {
         let observer = Observer(see.clone());
         cluster.servers[at].start(move |replica| Meddled(replica, observer.clone()));
@@ -51,8 +49,8 @@ fn a_clock_that_jumps_during_a_step_neither_prunes_nor_misdates_a_point() {
     };
     set_clock("+0");
     let (set, armed) = (set_clock.clone(), is_armed.clone());
-    observe(&mut cluster, move |_, event| {
-        if matches!(event, Event::Request(_, Request::List { .. })) && armed.swap(false, Relaxed) {
+    observe(&mut cluster, move |reply| {
+        if matches!(reply, Reply::Listed { .. }) && armed.swap(false, Relaxed) {
             set("+30d");
         }
     });
@@ -80,9 +78,11 @@ fn a_backup_with_misdated_points_restores_each_and_goes_on_with_right_times() {
     let (mut cluster, target) = (with_a_key(1), TestCluster::start(1));
     let is_wrong = Arc::new(AtomicBool::new(false));
     let wrong = is_wrong.clone();
-    observe(&mut cluster, move |now, event| {
-        if matches!(event, Event::Request(_, Request::Clock { .. })) && wrong.load(Relaxed) {
-            now.wall += 3600 * SECOND;
+    observe(&mut cluster, move |reply| {
+        if let Reply::Clock { time, .. } = reply
+            && wrong.load(Relaxed)
+        {
+            *time += 3600 * SECOND;
         }
     });
     let (client, here) = (cluster.client(), cluster.dir.path());

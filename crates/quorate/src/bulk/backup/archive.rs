@@ -70,8 +70,9 @@ pub(crate) struct Archive {
     slots: SlotSet,
 }
 
-/// Says by their names which keys are wanted.
-pub(crate) type Picks<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
+/// Says by their names and deadlines which keys are wanted. An expiry is no write, so a point has the records of keys
+/// that expired long before it.
+pub(crate) type Picks<'a> = &'a (dyn Fn(&[u8], Option<Micros>) -> Result<bool> + Sync);
 
 enum Contents {
     Point(Box<Point>, Overlay),
@@ -229,6 +230,11 @@ fn public_key(name: &str) -> Result<PublicKey> {
 }
 
 impl Archive {
+    /// Whether a key with this deadline had expired by the time that the backup gives for itself.
+    pub(crate) fn outlasts(&self, deadline: Micros) -> bool {
+        self.period.is_some_and(|(began, _)| deadline <= began)
+    }
+
     /// Reads it, and passes what `prepare` makes of each key that it `picks` to `visit`, always in the same order.
     /// Several threads prepare. Returns how many damaged lists it has left out.
     pub(crate) fn read<T: Send>(
@@ -247,7 +253,7 @@ impl Archive {
                 self.read_point((point, overlay), (picks, &prepare), visit)
             }
             Contents::Earlier(earlier) => {
-                let visit = |entry: Whole, share| match picks(entry.name()) {
+                let visit = |entry: Whole, share| match picks(entry.name(), entry.deadline())? {
                     true => visit(prepare(entry)?, share),
                     false => Ok(()),
                 };
@@ -272,17 +278,18 @@ impl Archive {
         let (pages, keys): (Vec<_>, Vec<_>) = needed.partition(|it| it.0.holds == Holds::Pages);
         let total: u64 = keys.iter().chain(&pages).map(|it| it.0.length).sum();
         let sort = |record| match record {
-            Record::Key(name, _) if !picks(&name) => None,
-            record => {
-                Some(record.into_whole().map_or_else(|it| Ok(Err(it)), |it| prepare(it).map(Ok)))
-            }
+            Record::Key(name, content) if !picks(&name, content.deadline)? => Ok(None),
+            record => record
+                .into_whole()
+                .map_or_else(|it| Ok(Err(it)), |it| prepare(it).map(Ok))
+                .map(Some),
         };
         let open = |(part, slots): (&Part, SlotSet)| {
             let (mut sorted, mut is_changed) = (Vec::new(), overlay.finder());
             for record in records(folder, identity, part) {
                 let (id, record) = record?;
                 if slots.contains(slot(&id)) && !is_changed(&id)? {
-                    sorted.extend(sort(record).transpose()?);
+                    sorted.extend(sort(record)?);
                 }
             }
             anyhow::Ok((part.length, sorted))
@@ -299,7 +306,7 @@ impl Archive {
             };
             open_each(scope, keys.into_iter(), open).try_for_each(|it| take(&mut lists, it?))?;
             for record in overlay.records() {
-                take(&mut lists, (0, Vec::from_iter(sort(record?).transpose()?)))?;
+                take(&mut lists, (0, Vec::from_iter(sort(record?)?)))?;
             }
             lists.end_heads();
             open_each(scope, pages.into_iter(), open).try_for_each(|it| take(&mut lists, it?))

@@ -1,6 +1,7 @@
 //! `quorate check-backup`.
 
 use anyhow::Result;
+use quorate_protocol::time::Now;
 use serde_json::json;
 
 use super::archive::Opening;
@@ -23,7 +24,11 @@ impl CheckBackup {
             keys += 1;
             Ok(())
         };
-        Skipped::default().add(backup.read((&|_| true, |_| Ok(())), count_key)?);
+        // A restore puts each key whose deadline is yet to come, even from a point that is misdated.
+        let now = Now::read().wall;
+        let was_alive = |deadline| deadline > now || !backup.outlasts(deadline);
+        let picks = |_: &_, deadline: Option<_>| Ok(deadline.is_none_or(was_alive));
+        Skipped::default().add(backup.read((&picks, |_| Ok(())), count_key)?);
         let times = self.opening.check_points(&backup, global)?;
         if let ([first, .., last], false) = (&times[..], global.json) {
             let points = count(times.len(), "restore point");

@@ -33,7 +33,7 @@ use quorate_client::keys::Access;
 use quorate_protocol::map::SLOTS;
 use serde_json::json;
 
-pub(super) use self::archive::{Archive, Opening};
+pub(super) use self::archive::{Archive, Opening, Picks};
 pub(super) use self::check::CheckBackup;
 use self::directory::{Directory, Known, Survey};
 use self::folder::Folder;

@@ -2,6 +2,7 @@
 //!
 //! It reads the whole backup, compares the namespace with it, puts what is missing, and compares them again.
 
+mod cutoff;
 mod place;
 mod selection;
 mod wanted;
@@ -19,11 +20,11 @@ use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::encode;
 use serde_json::{Value, json};
 
-use self::place::Place;
+use self::cutoff::Cutoff;
+use self::place::{Place, Reached};
 use self::selection::{Selecting, Selection};
 use self::wanted::{Difference, Present, Wanted, is_held};
 use super::backup::{Archive, Opening};
-use super::expired::Expired;
 use super::source::Skipped;
 use super::{WRITE_FAILED, digest};
 use crate::cli::Global;
@@ -88,13 +89,14 @@ impl Restore {
         let selection = Selection::new(&self.selecting);
         let only = selection.is_sharded.then(|| (client.namespace(), &selection.slots));
         let backup = self.opening.open(global, only)?;
-        let will_compare = self.overwrite || !selection.is_whole();
-        let wanted = &Wanted::read((&backup, &selection), client, will_compare)?;
-        self.check_signer(&backup, wanted, client)?;
         let job = client.id(encode(&("quorate restore", backup.hash, &selection, self.overwrite)));
         let (mut place, mut summary) =
             (Place::new(self.checkpoint(client)?, client, job), json!({}));
-        let done = place.read()?;
+        let Reached { done, cutoff } = place.read()?;
+        let will_compare = self.overwrite || !selection.is_whole();
+        let cutoff = Cutoff::new(client, cutoff);
+        let wanted = &Wanted::read((&backup, &selection), (client, cutoff), will_compare)?;
+        self.check_signer(&backup, wanted, client)?;
         if done > 0 {
             note(format_args!("Resuming after {}.", count(done as usize, "key")));
         }
@@ -105,6 +107,7 @@ impl Restore {
         }
         ensure!(is_restored, DISTURBED);
         place.remove()?;
+        wanted.expired.report(&mut summary);
         backup.report(("Restored", wanted.keys), summary, global.json)
     }
 
@@ -142,12 +145,11 @@ impl Restore {
         } else {
             self.within(wanted, None)?.0.context(FOREIGN)?
         };
-        let (expired, written) = self.put((wanted, done), present, client, place)?;
+        let written = self.put((wanted, done), present, client, place)?;
         // Its deletes and puts may have removed the cause.
         if is_stuck && !client.end_unfinished_writes(LONGEST_WAIT)? {
             return Err(Stuck.into());
         }
-        expired.report(summary);
         if self.merge {
             return Ok(true);
         }
@@ -181,8 +183,8 @@ impl Restore {
         mut present: Present,
         client: &Client,
         place: &mut Place,
-    ) -> Result<(Expired, Option<Known>)> {
-        let (mut loader, mut expired) = (wanted.loader(), Expired::default());
+    ) -> Result<Option<Known>> {
+        let (mut loader, cutoff) = (wanted.loader(), wanted.cutoff.time());
         let replaces = self.overwrite || self.merge;
         if !self.merge {
             loader.remember(wanted.scratch());
@@ -190,7 +192,6 @@ impl Restore {
         // The next place to save, once so many writes have ended.
         let mut next = None;
         wanted.each(|number, entry| {
-            expired.count(&entry);
             if number < done {
                 return Ok(());
             }
@@ -216,12 +217,14 @@ impl Restore {
             if place.is_due_after(weight) {
                 next.get_or_insert((number + 1, begun));
             }
-            next.take_if(|it| it.1 <= ended).into_iter().for_each(|(done, _)| place.save(done));
+            next.take_if(|it| it.1 <= ended)
+                .into_iter()
+                .for_each(|(done, _)| place.save(Reached { done, cutoff }));
             Ok(())
         })?;
         loader.drain().context(WRITE_FAILED)?;
         ensure!(loader.take_refused().is_empty(), FOREIGN);
-        Ok((expired, loader.take_written()?))
+        Ok(loader.take_written()?)
     }
 
     /// Makes the checks of a backup's signer that need the cluster.

@@ -5,7 +5,9 @@
 
 use std::path::PathBuf;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Client, Id};
+use quorate_protocol::time::Micros;
 
 use crate::bulk::checkpoint::{Checkpoint, Left};
 use crate::output::note;
@@ -13,6 +15,15 @@ use crate::output::note;
 /// It is saved each time that this many keys or bytes have been put.
 const KEYS: u64 = 1 << 17;
 const BYTES: usize = 64 << 20;
+
+/// How far a run has come.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Reached {
+    /// How many keys it has put.
+    pub(super) done: u64,
+    /// Its [cutoff](super::cutoff), on which the numbers of the keys depend.
+    pub(super) cutoff: Option<Micros>,
+}
 
 pub(super) struct Place {
     /// Absent if the restore can't go by one.
@@ -29,20 +40,14 @@ impl Place {
         Self { checkpoint, job, since: (0, 0) }
     }
 
-    /// How many keys an earlier run of this job had put.
-    pub(super) fn read(&self) -> anyhow::Result<u64> {
-        Ok(
-            match self
-                .checkpoint
-                .as_ref()
-                .filter(|it| it.exists())
-                .map(Checkpoint::read::<(Id, u64)>)
-                .transpose()?
-            {
-                Some(Left::State((job, done))) if job == self.job => done,
-                _ => 0,
-            },
-        )
+    /// How far an earlier run of this job had come. One of release 0.5.0 numbered the keys otherwise, and does not count.
+    pub(super) fn read(&self) -> anyhow::Result<Reached> {
+        let checkpoint = self.checkpoint.as_ref().filter(|it| it.exists());
+        let Some(Left::State(bytes)) = checkpoint.map(Checkpoint::read_any).transpose()? else {
+            return Ok(Reached::default());
+        };
+        let own = borsh::from_slice::<(Id, Reached)>(&bytes).ok().filter(|it| it.0 == self.job);
+        Ok(own.map(|it| it.1).unwrap_or_default())
     }
 
     /// Counts a key of this weight, and says whether it is time to save.
@@ -53,9 +58,9 @@ impl Place {
     }
 
     /// A backup may be on a disk that can't be written, so a failure only costs a later run time.
-    pub(super) fn save(&mut self, done: u64) {
+    pub(super) fn save(&mut self, reached: Reached) {
         self.since = (0, 0);
-        if let Some(Err(error)) = self.checkpoint.as_mut().map(|it| it.save(&(self.job, done))) {
+        if let Some(Err(error)) = self.checkpoint.as_mut().map(|it| it.save(&(self.job, reached))) {
             note(format_args!(
                 "A second run would read every key again; see --checkpoint: {error:#}"
             ));

@@ -1,19 +1,22 @@
 //! Compares what a namespace holds with the selected keys of a backup, in bounded memory.
 
-use std::cell::OnceCell;
 use std::io;
 use std::iter::Peekable;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{OnceLock, mpsc};
 use std::thread;
 
 use anyhow::Result;
 use quorate_client::sorted::{Sorter, Table};
 use quorate_client::spooled::Whole;
 use quorate_client::{Client, Entry, Error, Id, Loader, Scan, ScanPosition};
+use quorate_protocol::time::Micros;
 
+use super::cutoff::Cutoff;
 use super::selection::Selection;
-use crate::bulk::backup::Archive;
+use crate::bulk::backup::{Archive, Picks};
+use crate::bulk::expired::Expired;
 use crate::bulk::source::{Skipped, explain};
 use crate::bulk::{cores, digest};
 
@@ -28,9 +31,12 @@ pub(super) struct Wanted<'a> {
     backup: &'a Archive,
     client: &'a Client,
     selection: &'a Selection,
+    pub(super) cutoff: Cutoff<'a>,
     /// Each key's fingerprint and number. A restore into a new namespace seldom needs it.
-    table: OnceCell<Table<(Id, u64)>>,
+    table: OnceLock<Table<(Id, u64)>>,
     pub(super) keys: u64,
+    /// The selected keys that have expired since the backup's time, and are not wanted.
+    pub(super) expired: Expired,
 }
 
 /// How a key of the namespace differs from the backup.
@@ -72,45 +78,56 @@ impl<'a> Wanted<'a> {
     /// Reads and checks all of the backup. It takes longer if it `will_compare`, and spares that a reading.
     pub(super) fn read(
         (backup, selection): (&'a Archive, &'a Selection),
-        client: &'a Client,
+        (client, cutoff): (&'a Client, Cutoff<'a>),
         will_compare: bool,
     ) -> Result<Self> {
-        let mut wanted = Self { backup, client, selection, table: OnceCell::new(), keys: 0 };
-        let mut keys = 0;
+        let (table, expired) = (OnceLock::new(), Expired::default());
+        let wanted = Self { backup, client, selection, cutoff, table, keys: 0, expired };
+        let (mut keys, expired) = (0, AtomicUsize::new(0));
+        let picks = |name: &[u8], deadline: Option<Micros>| {
+            let is_wanted = wanted.picks(name, deadline)?;
+            let was_alive = deadline.is_some_and(|it| !backup.outlasts(it));
+            if !is_wanted && was_alive && selection.has(client, name) {
+                expired.fetch_add(1, Relaxed);
+            }
+            Ok(is_wanted)
+        };
         let skipped = if will_compare {
-            wanted.tabulate(&mut keys).map(|(table, skipped)| {
-                wanted.table = table.into();
-                skipped
-            })
+            let (table, skipped) = wanted.tabulate(&picks, &mut keys)?;
+            _ = wanted.table.set(table);
+            skipped
         } else {
-            backup.read((&|name| selection.has(client, name), |_| Ok(())), |()| {
+            backup.read((&picks, |_| Ok(())), |()| {
                 keys += 1;
                 Ok(())
-            })
+            })?
         };
-        Skipped::default().add(skipped?);
-        Ok(Self { keys, ..wanted })
+        Skipped::default().add(skipped);
+        Ok(Self { keys, expired: Expired(expired.into_inner()), ..wanted })
+    }
+
+    fn picks(&self, name: &[u8], deadline: Option<Micros>) -> Result<bool> {
+        Ok(self.selection.has(self.client, name)
+            && !deadline.map_or(Ok(false), |it| self.cutoff.has_passed(it))?)
     }
 
     /// Also counts the keys, and returns how many it has left out.
-    fn tabulate(&self, keys: &mut u64) -> Result<(Table<(Id, u64)>, u64)> {
-        let (mut sorter, Self { client, selection, .. }) =
-            (Sorter::new(&self.backup.scratch), self);
+    fn tabulate(&self, picks: Picks, keys: &mut u64) -> Result<(Table<(Id, u64)>, u64)> {
+        let (mut sorter, client) = (Sorter::new(&self.backup.scratch), self.client);
         let row = |entry: Whole| Ok((client.id(entry.name()), fingerprint(client, &entry)?));
-        let skipped =
-            self.backup.read((&|name| selection.has(client, name), row), |(id, fingerprint)| {
-                sorter.push(id, (fingerprint, *keys))?;
-                *keys += 1;
-                Ok(())
-            })?;
+        let skipped = self.backup.read((picks, row), |(id, fingerprint)| {
+            sorter.push(id, (fingerprint, *keys))?;
+            *keys += 1;
+            Ok(())
+        })?;
         Ok((sorter.into_table()?, skipped))
     }
 
     /// Reads them again, with their numbers.
     pub(super) fn each(&self, mut visit: impl FnMut(u64, Whole) -> Result<()>) -> Result<()> {
-        let (mut numbers, Self { client, selection, .. }) = (0.., self);
+        let mut numbers = 0..;
         let visit = |entry| visit(numbers.next().expect("they never end"), entry);
-        self.backup.read((&|name| selection.has(client, name), Ok), visit).map(drop)
+        self.backup.read((&|name, deadline| self.picks(name, deadline), Ok), visit).map(drop)
     }
 
     /// Scans that share the selected slots, and give only the heads of long lists.
@@ -150,7 +167,9 @@ impl<'a> Wanted<'a> {
             {
                 return Ok(found);
             }
-            _ = self.table.set(self.tabulate(&mut 0)?.0);
+            _ = self
+                .table
+                .set(self.tabulate(&|name, deadline| self.picks(name, deadline), &mut 0)?.0);
         }
         self.compare_with(
             self.table.get().expect("it has been made"),

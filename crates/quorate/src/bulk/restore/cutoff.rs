@@ -1,0 +1,33 @@
+//! Decides which of a backup's keys have expired. A restore treats those as keys that the backup lacks.
+
+use std::sync::OnceLock;
+
+use anyhow::{Context, Result};
+use quorate_client::{Client, Error};
+use quorate_protocol::time::Micros;
+
+/// One time for all readings of the backup, so that each gives the same keys.
+///
+/// It is the servers' time and not the point's, since a wrong clock may have dated that. It is read at the first deadline,
+/// so that a backup with none needs no clock.
+pub(super) struct Cutoff<'a> {
+    client: &'a Client,
+    time: OnceLock<Result<Micros, Error>>,
+}
+
+impl<'a> Cutoff<'a> {
+    /// A run that resumes takes the time of the `earlier` one.
+    pub(super) fn new(client: &'a Client, earlier: Option<Micros>) -> Self {
+        Self { client, time: earlier.map_or_else(OnceLock::new, |time| Ok(time).into()) }
+    }
+
+    pub(super) fn has_passed(&self, deadline: Micros) -> Result<bool> {
+        let time = self.time.get_or_init(|| Ok(self.client.times([]).wait()?.earlier));
+        Ok(deadline <= time.clone().context("can't tell which keys have expired")?)
+    }
+
+    /// Its time, if a deadline has needed that.
+    pub(super) fn time(&self) -> Option<Micros> {
+        self.time.get().cloned()?.ok()
+    }
+}
