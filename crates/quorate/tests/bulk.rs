@@ -19,6 +19,8 @@ mod kinds;
 mod live_keys;
 #[path = "bulk/long_lists.rs"]
 mod long_lists;
+#[path = "bulk/overwrites.rs"]
+mod overwrites;
 #[path = "bulk/pipes.rs"]
 mod pipes;
 #[path = "bulk/points.rs"]

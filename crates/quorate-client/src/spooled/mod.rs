@@ -5,6 +5,7 @@
 
 mod calls;
 mod elements;
+mod mend;
 
 use quorate_commands::List;
 use quorate_protocol::time::Micros;

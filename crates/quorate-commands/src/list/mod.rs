@@ -88,11 +88,13 @@ impl List {
         self.runs().map(Run::bytes).fold(0, usize::saturating_add)
     }
 
-    pub(crate) fn len(&self) -> usize {
+    /// How many elements it has.
+    pub fn len(&self) -> usize {
         self.parts.iter().map(Part::len).sum()
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    /// Whether it has no element.
+    pub fn is_empty(&self) -> bool {
         self.parts.is_empty()
     }
 
@@ -143,7 +145,7 @@ impl List {
     }
 
     /// Removes elements, without reading a page.
-    pub(crate) fn remove(&mut self, positions: Range<usize>) {
+    pub fn remove(&mut self, positions: Range<usize>) {
         if !positions.is_empty() {
             self.replace(positions, None);
         }
@@ -326,7 +328,12 @@ impl List {
 
     /// Adds elements of another list at its end.
     pub fn append(&mut self, portion: &[Bytes]) {
-        let added = self.insert(self.len(), portion.iter().map(Bytes::as_ref));
+        self.insert_portion(self.len(), portion);
+    }
+
+    /// Adds elements of another list before the one at `position`.
+    pub fn insert_portion(&mut self, position: usize, portion: &[Bytes]) {
+        let added = self.insert(position, portion.iter().map(Bytes::as_ref));
         added.expect("they fitted the other list");
     }
 }

@@ -216,7 +216,7 @@ fn a_point_keeps_its_files_until_its_restore_ends() {
     let mut line = command(&cluster, here, "restore b --identity key --overwrite");
     let mut restore = Running(line.stderr(Stdio::piped()).spawn().unwrap());
     let mut said = BufReader::new(restore.0.stderr.take().unwrap()).lines().map(Result::unwrap);
-    // It has deleted the key, and is about to read the backup again.
+    // It has begun to write, and is about to read the backup again.
     assert!(said.any(|line| line.starts_with("Deleted")));
     kill_process(Pid::from_child(&restore.0), Signal::STOP).unwrap();
     let mut backup = follow(&cluster, " --keep 1s");
@@ -231,6 +231,42 @@ fn a_point_keeps_its_files_until_its_restore_ends() {
     assert!(restore.0.wait().unwrap().success(), "{said:?}");
     assert_eq!(client.get("balance").wait().unwrap(), Some("good".into()));
     backup.until(|| !old.iter().any(|path| path.exists()));
+}
+
+#[test]
+fn a_killed_restore_keeps_its_point_and_takes_it_again() {
+    let (cluster, target) = (with_a_key(1), TestCluster::start(1));
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    client.put("balance", "good").wait().unwrap();
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    let (time, old) = (points(&cluster).remove(0).0, files(&here.join("b"), ""));
+    let (restore, bookmarks) =
+        ("restore b --identity key --overwrite", || files(&here.join("b"), ".restoring"));
+    // Its last check fails at this record, so it can't end before it is killed.
+    let thief = rubbish_writer(&cluster);
+    thief.put("obstacle", "rubbish").wait().unwrap();
+    client.put("balance", "bad").wait().unwrap();
+    let mut killed =
+        Running(command(&cluster, here, restore).stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(killed.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("Deleted")));
+    drop(killed);
+    thief.delete("obstacle").wait().unwrap();
+
+    client.put("balance", "worse").wait().unwrap();
+    let mut backup = follow(&cluster, " --keep 1s --skip-unreadable");
+    for _ in 0..3 {
+        let (ranges, newest) = (|| files(&here.join("b"), "range-"), Now::read().wall);
+        let last = ranges().pop();
+        backup.until(|| ranges().pop() > last);
+        backup.until(|| points(&cluster).first().is_some_and(|it| it.1 > newest));
+    }
+    let elsewhere = restored(&cluster, &target, &format!(" --at {time}"));
+    assert_eq!(elsewhere.get("balance").wait().unwrap(), Some("good".into()));
+    assert_eq!(bookmarks().len(), 1);
+    succeeds(quorate(&cluster, here, &format!("{restore} --skip-unreadable")));
+    assert_eq!(client.get("balance").wait().unwrap(), Some("good".into()));
+    backup.until(|| !old.iter().chain(&bookmarks()).any(|path| path.exists()));
 }
 
 #[test]

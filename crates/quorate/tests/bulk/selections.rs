@@ -36,6 +36,38 @@ fn a_restore_of_some_prefixes_leaves_every_other_key_alone() {
 }
 
 #[test]
+fn a_prefix_that_matches_no_name_is_refused_before_any_write() {
+    let cluster = TestCluster::start(1);
+    let script = "for k in balance/eve balance/ann; do quorate put $k 1; done
+        quorate backup-key key; quorate backup b --recipient key.pub
+        quorate del balance/eve; quorate put balance/ann 2; quorate put new/bob 2";
+    succeeds(shell(&cluster, script));
+    let restore =
+        |options: &str| shell(&cluster, &format!("quorate restore b --identity key {options}"));
+    for mode in ["", "--merge", "--overwrite", "--overwrite --shard 1/2", "--shard 2/2"] {
+        for slip in ["--exclude eve/", "--prefix ann/"] {
+            fails(
+                restore(&format!("{mode} {slip} --prefix balance/")),
+                &format!("matches {slip}."),
+            );
+        }
+        fails(restore(&format!("{mode} --prefix balance/a --exclude bal")), "matches --prefix");
+    }
+    fails(restore("--merge --prefix new/"), "matches --prefix");
+    assert_eq!(text(&cluster), "balance/ann=2 new/bob=2");
+
+    // A name of another shard counts, and so does one that only the namespace has.
+    for shard in 1..=2 {
+        succeeds(restore(&format!(
+            "--overwrite --exclude balance/eve --exclude new/ --shard {shard}/2"
+        )));
+    }
+    assert_eq!(text(&cluster), "balance/ann=1 new/bob=2");
+    succeeds(restore("--merge --exclude eve/ --allow-unmatched"));
+    assert_eq!(text(&cluster), "balance/ann=1 balance/eve=1 new/bob=2");
+}
+
+#[test]
 fn shards_restore_each_key_once() {
     let (old, new) = (TestCluster::start(1), TestCluster::start(2));
     let (expected, here) = (fill(&old), old.dir.path());
@@ -85,6 +117,14 @@ fn a_shard_of_the_same_namespace_reads_only_the_parts_that_it_needs() {
     spoiled.iter().for_each(|it| fs::write(it, vec![0; fs::read(it).unwrap().len()]).unwrap());
     succeeds(restore(1));
     assert!(contents(&cluster) == expected);
+    // A shard that replaces keys would leave a namespace which the others can't complete.
+    let own = expected.keys().find(|name| first_half(name)).unwrap();
+    client.put(own, "live").wait().unwrap();
+    for option in ["--overwrite", "--merge"] {
+        let line = format!("restore b --identity key --shard 1/2 {option}");
+        fails(quorate(&cluster, here, &line), "damaged");
+        assert_eq!(client.get(own).wait().unwrap(), Some("live".into()));
+    }
     fails(restore(2), "damaged");
     fs::remove_file(spoiled[0]).unwrap();
     fails(restore(1), "is missing");

@@ -2,9 +2,11 @@
 
 use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use quorate_client::Id;
 use quorate_client::cut::{LongLists, Overlay, Record, Settings};
 use quorate_client::keys::{Access, is_possible_key};
 use quorate_client::spooled::Whole;
@@ -15,6 +17,7 @@ use quorate_protocol::record::Namespace;
 use quorate_protocol::time::Micros;
 use serde_json::{Value, json};
 
+use super::bookmark::{Bookmark, Request};
 use super::earlier::Earlier;
 use super::folder::Folder;
 use super::format::{Hash, Holds, Name, Origin, Part, hash};
@@ -68,6 +71,8 @@ pub(crate) struct Archive {
     reading: Reading,
     /// The keys of its other slots are not wanted.
     slots: SlotSet,
+    /// What would keep its point for a restore, and whether that has been tried.
+    bookmark: Option<(Bookmark, Once)>,
 }
 
 /// Says by their names and deadlines which keys are wanted. An expiry is no write, so a point has the records of keys
@@ -80,13 +85,9 @@ enum Contents {
 }
 
 impl Opening {
-    /// A job that is only for some slots of a namespace reads less of that namespace's backup.
-    pub(crate) fn open(
-        &self,
-        global: &Global,
-        only: Option<(Namespace, &SlotSet)>,
-    ) -> Result<Archive> {
-        let mut slots = SlotSet::from_fn(|_| true);
+    /// A restore gives a `scope`, which stands for the keys that it writes.
+    pub(crate) fn open(&self, global: &Global, scope: Option<Id>) -> Result<Archive> {
+        let (slots, mut bookmark) = (SlotSet::from_fn(|_| true), None);
         let (identity, folder) = (read_identity(&self.identity)?, Folder::open(&self.directory)?);
         let scratch = temp_dir(&std::env::temp_dir())?;
         let (contents, signer, period, hash) = if folder.length(MANIFEST).is_some() {
@@ -95,15 +96,16 @@ impl Opening {
             (Contents::Earlier(Earlier::open(&folder, manifest)?), signer, period, hash)
         } else {
             let at = self.at.unwrap_or(Micros::MAX);
-            let point = self.with_points((&folder, &identity), global, |points| points.find(at))?;
-            if let Some((_, some)) = only.filter(|it| it.0 == point.origin.signer.namespace) {
-                point.parts.ranges.iter().try_for_each(|(part, _)| ensure_there(&folder, part))?;
-                slots = some.clone();
-            }
-            let is_other =
-                |it: &_| matches!(it, Ok((id, Record::Key(..))) if !slots.contains(slot(id)));
-            let open =
-                |part| Vec::from_iter(records(&folder, &identity, part).filter(|it| !is_other(it)));
+            let request = scope.map(|scope| Request::new(scope, at));
+            let point = self.with_points((&folder, &identity), global, |points| {
+                match Bookmark::all(&folder)?.into_iter().find(|it| Some(it.request) == request) {
+                    Some(begun) => resume(&points, begun),
+                    None => points.find(at),
+                }
+            })?;
+            bookmark =
+                request.map(|request| (Bookmark { step: point.step.step, request }, Once::new()));
+            let open = |part| Vec::from_iter(records(&folder, &identity, part));
             let overlay = thread::scope(|scope| {
                 Overlay::new(&scratch, open_each(scope, point.parts.changes.iter(), open).flatten())
             })?;
@@ -116,7 +118,18 @@ impl Opening {
             )
         };
         let reading = self.reading;
-        Ok(Archive { folder, identity, contents, signer, period, hash, scratch, reading, slots })
+        Ok(Archive {
+            folder,
+            identity,
+            contents,
+            signer,
+            period,
+            hash,
+            scratch,
+            reading,
+            slots,
+            bookmark,
+        })
     }
 
     /// Checks the files of the other points too, unless it was asked for one. Gives the times of those checked.
@@ -142,7 +155,8 @@ impl Opening {
             ensure!(origin.recipient == own, "{:?} is not this backup's key", self.identity);
             self.ensure_trusted(origin.signer.key, trusted)
         };
-        action(Points { folder, numbers: steps.map(Name::step).collect(), admit: &admit })
+        let kept = Bookmark::all(folder)?.iter().map(|it| it.step).min();
+        action(Points { folder, numbers: steps.map(Name::step).collect(), kept, admit: &admit })
     }
 
     fn read_manifest(
@@ -210,7 +224,18 @@ impl Opening {
     }
 }
 
-/// The check of a part that another shard reads.
+/// The point of an earlier run. A later one may show the namespace as that run left it.
+fn resume(points: &Points, begun: Bookmark) -> Result<Point> {
+    let other =
+        format!("to take another, pass another --at, or delete {:?}", points.folder.path_of(begun));
+    let point = points.get(begun.step);
+    let point =
+        point.with_context(|| format!("can't read the point of an earlier run; {other}"))?;
+    note(format_args!("An earlier run began to restore the point {}; {other}.", date(point.time)));
+    Ok(point)
+}
+
+/// Checks a part without reading it.
 fn ensure_there(folder: &Folder, part: &Part) -> Result<()> {
     let is_there = folder.length(part.name()) == Some(part.length);
     ensure!(is_there, "{:?} is missing or damaged", folder.path_of(part.name()));
@@ -230,6 +255,41 @@ fn public_key(name: &str) -> Result<PublicKey> {
 }
 
 impl Archive {
+    /// From now on it reads less, if it is of this namespace, since the keys of other slots are not wanted.
+    pub(crate) fn narrow(&mut self, namespace: Namespace, slots: &SlotSet) -> Result<()> {
+        if let Contents::Point(point, _) = &self.contents
+            && point.origin.signer.namespace == namespace
+        {
+            point.parts.ranges.iter().try_for_each(|(part, _)| ensure_there(&self.folder, part))?;
+            self.slots = slots.clone();
+        }
+        Ok(())
+    }
+
+    /// Keeps its point from being pruned until a restore of the same keys has ended. It must come before the first
+    /// write, and fails if the point has been pruned in spite of the lock. A backup that can't be written must restore too.
+    pub(crate) fn keep(&self) -> Result<()> {
+        let (Contents::Point(point, _), Some((bookmark, once))) = (&self.contents, &self.bookmark)
+        else {
+            return Ok(());
+        };
+        once.call_once(|| {
+            if let Err(error) = self.folder.touch(bookmark) {
+                note(format_args!(
+                    "If this run fails, `backup --keep` may prune its point: {error:#}"
+                ));
+            }
+        });
+        point.parts.ranges.iter().try_for_each(|(part, _)| ensure_there(&self.folder, part))
+    }
+
+    /// Ends what [`keep`](Self::keep) began.
+    pub(crate) fn release(&self) {
+        if let Some(Err(error)) = self.bookmark.as_ref().map(|it| it.0.remove(&self.folder)) {
+            note(format_args!("Old points will not be pruned: {error:#}"));
+        }
+    }
+
     /// Whether a key with this deadline had expired by the time that the backup gives for itself.
     pub(crate) fn outlasts(&self, deadline: Micros) -> bool {
         self.period.is_some_and(|(began, _)| deadline <= began)

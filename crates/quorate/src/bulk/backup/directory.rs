@@ -12,9 +12,11 @@ use quorate_client::keys::Access;
 use quorate_protocol::map::{SLOTS, SlotSet};
 use quorate_protocol::time::Micros;
 
+use super::bookmark::Bookmark;
 use super::folder::Folder;
 use super::format::{Body, File, Hash, Link, Name, Origin, Part, Range, Records, Step, hash};
 use super::parts::{PartWriter, read_hashed, summaries};
+use crate::output::note;
 
 /// What a step is taken to cost a restore, besides its parts.
 const STEP_BYTES: u64 = 4096;
@@ -222,6 +224,14 @@ impl<'a> Directory<'a> {
         {
             let first = self.step(pinned).ok().and_then(|it| it.body.first_point);
             base = first.and_then(|it| self.base_of(it).ok()).unwrap_or(0).min(base);
+        }
+        // A restore has its lock until it has a bookmark, so these are looked for second.
+        for bookmark in Bookmark::all(&self.folder)?.iter().filter(|it| it.step < first_point) {
+            base = base.min(self.base_of(bookmark.step).unwrap_or(0));
+            note(format_args!(
+                "Keeping old points for a restore that has not ended. If it is not to be run again, delete {:?}.",
+                self.folder.path_of(bookmark)
+            ));
         }
         let mut names = names.into_iter().filter(|name| name.step() < base);
         names.try_for_each(|name| self.folder.remove(name))

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use super::format::Name;
 use crate::bulk::shard::Shard;
 use crate::lock;
+use crate::output::note;
 
 /// Longer than any file of a backup.
 const MAX_FILE: usize = 64 << 20;
@@ -46,11 +47,22 @@ impl Folder {
         Ok(Self { _pin: file.filter(|it| it.lock_shared().is_ok()), ..folder })
     }
 
-    /// Whether a reader has locked this step.
+    /// Whether a reader may have locked this step.
     pub(super) fn is_pinned(&self, step: u64) -> bool {
         // NFS gives an exclusive lock only on a file that is open for writing.
         let file = self.open_file(&Name::Step(step).to_string(), OFlags::RDWR);
-        file.is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
+        match file.map_err(TryLockError::Error).and_then(|it| it.try_lock()) {
+            Ok(()) => false,
+            Err(TryLockError::WouldBlock) => true,
+            Err(TryLockError::Error(error)) if error.kind() == io::ErrorKind::NotFound => false,
+            Err(TryLockError::Error(error)) => {
+                let path = self.path_of(Name::Step(step));
+                note(format_args!(
+                    "Keeping old points, since nothing shows whether {path:?} is in use: {error}."
+                ));
+                true
+            }
+        }
     }
 
     fn open_file(&self, name: &str, access: OFlags) -> io::Result<File> {
@@ -79,7 +91,7 @@ impl Folder {
         format!("/proc/self/fd/{}", self.handle.as_raw_fd()).into()
     }
 
-    fn names(&self) -> Result<Vec<String>> {
+    pub(super) fn names(&self) -> Result<Vec<String>> {
         let names =
             Dir::read_from(&self.handle)?.map(|it| Ok(it?.file_name().to_string_lossy().into()));
         names.collect::<io::Result<_>>().with_context(|| format!("can't read {:?}", self.path))
@@ -116,8 +128,8 @@ impl Folder {
         Ok(bytes)
     }
 
-    /// Creates a file atomically and durably, and says whether the name was free. It writes nothing that
-    /// [`Self::read`] would refuse.
+    /// Creates a file atomically and durably, and says whether the name has these bytes, and not another's. It writes
+    /// nothing that [`Self::read`] would refuse.
     pub(super) fn create(&self, name: Name, bytes: &[u8]) -> Result<bool> {
         let path = self.path_of(name);
         ensure!(bytes.len() <= MAX_FILE, "{path:?} would be larger than {} MiB", MAX_FILE >> 20);
@@ -127,10 +139,24 @@ impl Folder {
             let mut file = builder.tempfile_in(&directory)?;
             file.write_all(bytes)?;
             file.as_file().sync_all()?;
-            file.persist_noclobber(directory.join(name.to_string()))?;
-            sync_directory(&self.handle)
+            Ok(file.persist_noclobber(directory.join(name.to_string())).map(drop)?)
         };
-        is_new(write()).with_context(|| format!("can't write {path:?}"))
+        let is_new = is_new(write()).with_context(|| format!("can't write {path:?}"))?;
+        // If NFS loses a reply, it repeats the request, and then reports the name that it has just given as taken.
+        let is_own = is_new || self.read(name)? == bytes;
+        self.sync().map(|()| is_own)
+    }
+
+    /// Creates an empty file durably, unless it is there.
+    pub(super) fn touch(&self, name: impl ToString) -> Result<()> {
+        let (name, flags) = (name.to_string(), OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC);
+        rustix::fs::openat(&self.handle, &name, flags, Mode::from_raw_mode(0o644))
+            .with_context(|| format!("can't create {:?}", self.path_of(name)))?;
+        self.sync()
+    }
+
+    pub(super) fn sync(&self) -> Result<()> {
+        sync_directory(&self.handle).with_context(|| format!("can't sync {:?}", self.path))
     }
 
     /// Removes a file, if it is there. The next creation makes that durable.
@@ -165,6 +191,24 @@ fn is_new(named: io::Result<()>) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_that_is_reported_as_taken_is_its_own_if_it_has_its_bytes() {
+        let top = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(top.path(), Shard::WHOLE).unwrap();
+        let created = [b"own", b"own", b"new"].map(|it| folder.create(Name::Step(1), it).unwrap());
+        assert_eq!(created, [true, true, false]);
+        assert_eq!(folder.read(Name::Step(1)).unwrap(), b"own");
+    }
+
+    #[test]
+    fn a_step_whose_lock_cannot_be_tried_counts_as_pinned() {
+        let top = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(top.path(), Shard::WHOLE).unwrap();
+        folder.create(Name::Step(1), b"").unwrap();
+        std::fs::create_dir(folder.path_of(Name::Step(2))).unwrap();
+        assert_eq!([0, 1, 2].map(|step| folder.is_pinned(step)), [false, false, true]);
+    }
 
     #[test]
     fn temporary_files_can_be_made_in_it_after_a_rename() {

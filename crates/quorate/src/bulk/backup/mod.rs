@@ -4,10 +4,11 @@
 //! |---|---|
 //! | `job`, `ranges`, `steps` | Copy a namespace, and then its changes |
 //! | `directory`, `parts`, `index`, `folder` | Write the files, and find what can be built on |
-//! | `archive`, `points`, `check` | Read a restore point |
+//! | `archive`, `points`, `bookmark`, `check` | Read a restore point, and keep it meanwhile |
 //! | `earlier`, `manifest` | Read what releases before 0.5.0 made |
 
 mod archive;
+mod bookmark;
 mod check;
 mod directory;
 mod earlier;

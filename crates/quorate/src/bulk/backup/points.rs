@@ -71,6 +71,8 @@ impl Parts {
 pub(super) struct Points<'a> {
     pub(super) folder: &'a Folder,
     pub(super) numbers: BTreeSet<u64>,
+    /// The earliest step that a restore has kept from being pruned, which may lie before the first point.
+    pub(super) kept: Option<u64>,
     /// Fails for a step that is not to be trusted.
     pub(super) admit: &'a dyn Fn(&Origin) -> Result<()>,
 }
@@ -101,7 +103,8 @@ impl Points<'_> {
                     continue;
                 }
             };
-            if first_point.get_or_insert(step.body.first_point).is_none_or(|first| number < first) {
+            let first = step.body.first_point.map(|it| it.min(self.kept.unwrap_or(it)));
+            if first_point.get_or_insert(first).is_none_or(|first| number < first) {
                 break;
             } else if step.body.time > time {
                 (doubt, next_time) = (None, Some(step.body.time));
@@ -135,6 +138,11 @@ impl Points<'_> {
     fn dated(&self, time: Micros, numbers: std::ops::Range<u64>) -> Option<File<Step>> {
         let mut steps = self.numbers.range(numbers).rev().filter_map(|it| self.step(*it).ok());
         steps.find(|it| it.body.time == time && it.body.is_point())
+    }
+
+    /// The point that this step is.
+    pub(super) fn get(&self, number: u64) -> Result<Point> {
+        self.point(self.step(number)?)
     }
 
     fn point(&self, File { origin, body, link }: File<Step>) -> Result<Point> {

@@ -21,7 +21,8 @@ impl<'a> Cutoff<'a> {
         Self { client, time: earlier.map_or_else(OnceLock::new, |time| Ok(time).into()) }
     }
 
-    pub(super) fn has_passed(&self, deadline: Micros) -> Result<bool> {
+    pub(super) fn has_passed(&self, deadline: Option<Micros>) -> Result<bool> {
+        let Some(deadline) = deadline else { return Ok(false) };
         let time = self.time.get_or_init(|| Ok(self.client.times([]).wait()?.earlier));
         Ok(deadline <= time.clone().context("can't tell which keys have expired")?)
     }

@@ -4,12 +4,11 @@
 
 mod cutoff;
 mod place;
+mod room;
 mod selection;
 mod wanted;
 
 use std::path::PathBuf;
-use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -22,7 +21,7 @@ use serde_json::{Value, json};
 
 use self::cutoff::Cutoff;
 use self::place::{Place, Reached};
-use self::selection::{Selecting, Selection};
+use self::selection::{Matches, Selecting, Selection};
 use self::wanted::{Difference, Present, Wanted, is_held};
 use super::backup::{Archive, Opening};
 use super::source::Skipped;
@@ -32,9 +31,6 @@ use crate::output::{count, note};
 
 /// A run that resumes puts no list of this size again, which would take its room twice.
 const LONG_LIST: usize = 64 << 10;
-
-/// How long it waits for the pages of deleted lists to be freed.
-const LONGEST_SWEEP: Duration = Duration::from_secs(60);
 
 /// How long it waits for a horizon above the unfinished writes, which takes up to twenty seconds.
 const LONGEST_WAIT: Duration = Duration::from_secs(40);
@@ -87,16 +83,35 @@ pub(crate) struct Restore {
 impl Restore {
     pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
         let selection = Selection::new(&self.selecting);
-        let only = selection.is_sharded.then(|| (client.namespace(), &selection.slots));
-        let backup = self.opening.open(global, only)?;
+        let scope = client.id(encode(&("quorate restore", &selection)));
+        let mut backup = self.opening.open(global, Some(scope))?;
         let job = client.id(encode(&("quorate restore", backup.hash, &selection, self.overwrite)));
         let (mut place, mut summary) =
             (Place::new(self.checkpoint(client)?, client, job), json!({}));
         let Reached { done, cutoff } = place.read()?;
+        let (cutoff, matches) = (Cutoff::new(client, cutoff), Matches::new(&selection));
+        if selection.is_sharded {
+            // Each shard must refuse what any would, before it replaces a key.
+            if self.overwrite || self.merge || selection.has_prefixes() {
+                let picks = |name: &[u8], deadline| {
+                    matches.note(name);
+                    Ok(selection.has_name(name) && !cutoff.has_passed(deadline)?)
+                };
+                backup.read((&picks, |_| Ok(())), Ok)?;
+            }
+            backup.narrow(client.namespace(), &selection.slots)?;
+        }
         let will_compare = self.overwrite || !selection.is_whole();
-        let cutoff = Cutoff::new(client, cutoff);
-        let wanted = &Wanted::read((&backup, &selection), (client, cutoff), will_compare)?;
+        let wanted =
+            &Wanted::read((&backup, &selection, &matches), (client, cutoff), will_compare)?;
         self.check_signer(&backup, wanted, client)?;
+        if !self.selecting.allow_unmatched {
+            // A merge does nothing to a key that only the namespace has.
+            if !self.merge {
+                matches.search(client)?;
+            }
+            matches.ensure_all()?;
+        }
         if done > 0 {
             note(format_args!("Resuming after {}.", count(done as usize, "key")));
         }
@@ -107,6 +122,7 @@ impl Restore {
         }
         ensure!(is_restored, DISTURBED);
         place.remove()?;
+        backup.release();
         wanted.expired.report(&mut summary);
         backup.report(("Restored", wanted.keys), summary, global.json)
     }
@@ -140,11 +156,12 @@ impl Restore {
         let present = if done > 0 || self.merge {
             Present::none()
         } else if self.overwrite {
-            // Deleting comes first, so that the namespace needs no more room than it has or the backup takes.
-            delete_rest(wanted, client, summary)?
+            wanted.backup.keep()?;
+            room::make(wanted, client, summary)?
         } else {
             self.within(wanted, None)?.0.context(FOREIGN)?
         };
+        wanted.backup.keep()?;
         let written = self.put((wanted, done), present, client, place)?;
         // Its deletes and puts may have removed the cause.
         if is_stuck && !client.end_unfinished_writes(LONGEST_WAIT)? {
@@ -173,7 +190,7 @@ impl Restore {
             |scan| known.into_iter().fold(self.opening.reading.tolerate(scan), Scan::without);
         wanted.compare(adapt, |_, difference| match difference {
             Difference::Unreadable(error) => Err(error.into()),
-            Difference::Extra | Difference::Changed => Ok(false),
+            Difference::Extra | Difference::Changed(..) => Ok(false),
         })
     }
 
@@ -250,30 +267,9 @@ impl Restore {
     }
 }
 
-/// Deletes each selected key that holds anything but what is wanted, and gives what is left.
-fn delete_rest(wanted: &Wanted, client: &Client, summary: &mut Value) -> Result<Present> {
-    let (mut loader, mut extra) = (wanted.loader(), 0);
-    let (present, _) = wanted.compare(Scan::skip_unreadable, |name, difference| {
-        extra += usize::from(matches!(difference, Difference::Extra));
-        loader.delete(name).context(WRITE_FAILED).map(|()| true)
-    })?;
-    loader.drain().context(WRITE_FAILED)?;
-    note(format_args!("Deleted {} that the backup lacks.", count(extra, "key")));
-    summary["deleted"] = extra.into();
-    sweep_lists(client);
-    Ok(present.expect("it never stops"))
-}
-
 /// Returns whether the key has taken the list, or had it.
 fn put_if_absent(client: &Client, list: &Whole) -> Result<bool, Error> {
     client.put_spooled_if(list, |held| {
         held.map_or(Ok(true), |held| Ok(digest::of_entry(&held)? == digest::of_entry(list)?))
     })
-}
-
-/// The sweep only makes room, and a thief may have left records that fail it or make it endless.
-fn sweep_lists(client: &Client) {
-    let (sweep, (ended, has_ended)) = (client.sweep_lists(), mpsc::channel());
-    thread::spawn(move || ended.send(sweep.wait()));
-    _ = has_ended.recv_timeout(LONGEST_SWEEP);
 }

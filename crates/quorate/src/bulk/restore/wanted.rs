@@ -8,13 +8,14 @@ use std::sync::{OnceLock, mpsc};
 use std::thread;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::sorted::{Sorter, Table};
 use quorate_client::spooled::Whole;
-use quorate_client::{Client, Entry, Error, Id, Loader, Scan, ScanPosition};
+use quorate_client::{Client, Entry, Error, Id, Kind, Loader, Scan, ScanPosition};
 use quorate_protocol::time::Micros;
 
 use super::cutoff::Cutoff;
-use super::selection::Selection;
+use super::selection::{Matches, Selection};
 use crate::bulk::backup::{Archive, Picks};
 use crate::bulk::expired::Expired;
 use crate::bulk::source::{Skipped, explain};
@@ -28,7 +29,7 @@ const MOST_SCANS: usize = 4;
 
 /// The keys to restore. Each has a *number*, which is its place in the backup's order.
 pub(super) struct Wanted<'a> {
-    backup: &'a Archive,
+    pub(super) backup: &'a Archive,
     client: &'a Client,
     selection: &'a Selection,
     pub(super) cutoff: Cutoff<'a>,
@@ -43,12 +44,26 @@ pub(super) struct Wanted<'a> {
 pub(super) enum Difference {
     /// The backup has no such key.
     Extra,
-    Changed,
+    /// It comes with the key's number.
+    Changed(u64, Held),
     /// It is a damaged list.
     Unreadable(Error),
 }
 
-/// The numbers of the wanted keys that a namespace holds.
+/// What a key holds in place of what is wanted.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) enum Held {
+    LongList,
+    /// With its [size](size_of_record).
+    Record(u64),
+}
+
+/// What an entry adds to the record of its name.
+pub(super) fn size_of_record(entry: &Entry) -> u64 {
+    (entry.value.len() + entry.deadline.map_or(0, |it| size_of_val(&it))) as u64
+}
+
+/// The numbers of the wanted keys that a namespace holds, or whose long lists are mended in place.
 pub(super) struct Present {
     numbers: Peekable<Numbers>,
     /// It includes those that a scan has confirmed with no get, which have no number here.
@@ -57,7 +72,7 @@ pub(super) struct Present {
 
 type Numbers = Box<dyn Iterator<Item = io::Result<(Id, ())>>>;
 
-fn sortable(number: u64) -> Id {
+pub(super) fn sortable(number: u64) -> Id {
     Id(u128::from(number).to_be_bytes())
 }
 
@@ -77,7 +92,7 @@ impl Present {
 impl<'a> Wanted<'a> {
     /// Reads and checks all of the backup. It takes longer if it `will_compare`, and spares that a reading.
     pub(super) fn read(
-        (backup, selection): (&'a Archive, &'a Selection),
+        (backup, selection, matches): (&'a Archive, &'a Selection, &Matches),
         (client, cutoff): (&'a Client, Cutoff<'a>),
         will_compare: bool,
     ) -> Result<Self> {
@@ -85,6 +100,7 @@ impl<'a> Wanted<'a> {
         let wanted = Self { backup, client, selection, cutoff, table, keys: 0, expired };
         let (mut keys, expired) = (0, AtomicUsize::new(0));
         let picks = |name: &[u8], deadline: Option<Micros>| {
+            matches.note(name);
             let is_wanted = wanted.picks(name, deadline)?;
             let was_alive = deadline.is_some_and(|it| !backup.outlasts(it));
             if !is_wanted && was_alive && selection.has(client, name) {
@@ -107,8 +123,7 @@ impl<'a> Wanted<'a> {
     }
 
     fn picks(&self, name: &[u8], deadline: Option<Micros>) -> Result<bool> {
-        Ok(self.selection.has(self.client, name)
-            && !deadline.map_or(Ok(false), |it| self.cutoff.has_passed(it))?)
+        Ok(self.selection.has(self.client, name) && !self.cutoff.has_passed(deadline)?)
     }
 
     /// Also counts the keys, and returns how many it has left out.
@@ -207,6 +222,9 @@ impl<'a> Wanted<'a> {
                 count += same.len() as u64;
                 same.into_iter().try_for_each(|number| present.push(sortable(number), ()))?;
                 for (name, difference) in different {
+                    if let Difference::Changed(number, Held::LongList) = difference {
+                        present.push(sortable(number), ())?;
+                    }
                     if !goes_on(name, difference)? {
                         return Ok((None, 0));
                     }
@@ -261,17 +279,21 @@ fn judge(
         (count, bytes) = (count + 1, bytes + entry.value.len());
         let Some(id) = scan.last_id().filter(|_| selection.has_name(&entry.name)) else { continue };
         if let Some(row) = find(&id)? {
-            rows.push((entry.name.clone(), row));
+            let is_long = entry.kind == Kind::List && Whole::of(entry.clone()).is_err();
+            let held = if is_long { Held::LongList } else { Held::Record(size_of_record(&entry)) };
+            rows.push((entry.name.clone(), held, row));
             shared.push(entry);
         } else {
             findings.different.push((entry.name, Difference::Extra));
         }
     }
-    for ((name, (wanted, number)), found) in rows.into_iter().zip(fingerprints(client, shared)) {
+    for ((name, held, (wanted, number)), found) in
+        rows.into_iter().zip(fingerprints(client, shared))
+    {
         match found {
             Ok(None) => {}
             Ok(Some(found)) if found == wanted => findings.same.push(number),
-            Ok(Some(_)) => findings.different.push((name, Difference::Changed)),
+            Ok(Some(_)) => findings.different.push((name, Difference::Changed(number, held))),
             Err(error) if error.reason().is_unreadable_record() => {
                 findings.different.push((name, Difference::Unreadable(error)));
             }

@@ -1,0 +1,139 @@
+//! Restores over a namespace that has little room.
+
+use std::time::Instant;
+
+use quorate_client::collections::{Data, List};
+use quorate_client::spooled::{ElementsWriter, Whole};
+use quorate_client::{Client, Content, Entry};
+use quorate_protocol::quota::{Order, Terms};
+use rand::prelude::*;
+
+use super::cluster::PATIENCE;
+use super::points::{elements, with_a_key};
+use super::snapshots::put_all;
+use super::*;
+
+/// Sets the quota to this many hundredths of what the namespace takes.
+fn limit(cluster: &TestCluster, percent: u64) {
+    let (mut admin, namespace, began) =
+        (cluster.admin(), cluster.client().namespace(), Instant::now());
+    let used = loop {
+        let all =
+            admin.usage(Some(namespace), PATIENCE).into_values().map(|it| it.unwrap()[0].bytes);
+        let all = Vec::from_iter(all);
+        let (least, most) = (all.iter().min().unwrap(), all.iter().max().unwrap());
+        if most - least <= most / 200 {
+            break *most;
+        }
+        assert!(began.elapsed() < 4 * PATIENCE, "{all:?}");
+    };
+    let order = Order { namespace, serial: 1, terms: Terms::Quota(used * percent / 100) };
+    let order = Signed::new(&cluster.map.cluster, &cluster.operator, order);
+    assert!(admin.deliver_order(&order, PATIENCE).values().all(Result::is_ok));
+}
+
+fn line(number: usize) -> Vec<u8> {
+    format!("{number:0100}").into()
+}
+
+fn push(client: &Client, name: &str, all: &[Vec<u8>]) {
+    for some in all.chunks(500) {
+        client.execute(List::new(name).push_back(some.to_vec())).wait().unwrap();
+    }
+}
+
+#[test]
+fn long_lists_that_have_changed_fit_the_quota_that_they_had() {
+    let cluster = with_a_key(1);
+    let (client, here, wanted) =
+        (cluster.client(), cluster.dir.path(), Vec::from_iter((0..3000).map(line)));
+    let names = ["appended", "prepended", "popped", "edited", "expiring"];
+    names.iter().for_each(|name| push(&client, name, &wanted));
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    limit(&cluster, 104);
+    client.execute(List::new(names[0]).push_back(["mistake"])).wait().unwrap();
+    client.execute(List::new(names[1]).push_front(["mistake"])).wait().unwrap();
+    client.execute(List::new(names[2]).trim(50, -50)).wait().unwrap();
+    client.execute(List::new(names[3]).set(1500, "mistake")).wait().unwrap();
+    succeeds(quorate(&cluster, here, "expire expiring 1h"));
+    succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
+    for name in names {
+        assert!(elements(&client, name) == wanted, "{name}");
+        assert_eq!(client.get_content(name).wait().unwrap().unwrap().deadline, None);
+    }
+}
+
+#[test]
+fn an_overwrite_of_a_full_namespace_deletes_no_key_that_it_must_put_back() {
+    let cluster = with_a_key(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    put_all(&client, "account", 20, &[b'1'; 500]);
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    let wanted = contents(&cluster);
+    put_all(&client, "account", 20, &[b'2'; 500]);
+    // Deleting these frees nothing.
+    put_all(&client, "junk", 500, b"");
+    limit(&cluster, 90);
+    succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
+    assert!(contents(&cluster) == wanted);
+}
+
+#[test]
+fn an_overwrite_shrinks_keys_before_it_lets_others_grow() {
+    let cluster = with_a_key(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    let fill = |[large, small]: [&str; 2]| {
+        put_all(&client, small, 30, b"small");
+        put_all(&client, large, 30, &[b'1'; 100_000]);
+    };
+    fill(["a", "b"]);
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    let wanted = contents(&cluster);
+    fill(["b", "a"]);
+    limit(&cluster, 101);
+    succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
+    assert!(contents(&cluster) == wanted);
+}
+
+#[test]
+fn a_long_list_is_mended_into_any_other() {
+    let cluster = TestCluster::start(1);
+    let (client, mut random) = (cluster.client(), StdRng::seed_from_u64(1));
+    let mut held = Vec::new();
+    for round in 0..40 {
+        let (mut wanted, kinds) = (held.clone(), [3, 1 << 30][round / 4 % 2]);
+        for _ in 0..[1, 2, 5, 150][round % 4] {
+            let start =
+                [0, wanted.len(), random.random_range(0..=wanted.len())][random.random_range(0..3)];
+            let most =
+                if round % 4 == 3 { 20 } else { [3, 500, 12_000][random.random_range(0..3)] };
+            let end = wanted.len().min(start + random.random_range(0..most));
+            let added = Vec::from_iter(
+                (0..random.random_range(1..most)).map(|_| line(random.random_range(0..kinds))),
+            );
+            wanted.splice(start..end, added);
+        }
+        let deadline = (round % 3 == 0).then_some(9_000_000_000_000_000);
+        let whole = if round % 2 == 0 {
+            let Content { kind, bytes, .. } = Data::List(wanted.clone()).encode().unwrap();
+            Whole::InMemory(Entry { name: "list".into(), kind, value: bytes, deadline })
+        } else {
+            let mut writer = ElementsWriter::new().unwrap();
+            wanted.iter().for_each(|it| writer.push(it.clone()).unwrap());
+            Whole::spooled("list".into(), deadline, writer.finish().unwrap().unwrap())
+        };
+        if !client.trim_to(&whole).unwrap() {
+            let mut rest = wanted.iter();
+            assert!(
+                elements(&client, "list").iter().all(|it| rest.any(|own| own == it)),
+                "{round}"
+            );
+            client.sweep_lists().wait().unwrap();
+            client.fill_to(&whole).unwrap();
+        }
+        client.sweep_lists().wait().unwrap();
+        assert!(elements(&client, "list") == wanted, "{round}");
+        assert_eq!(client.get_content("list").wait().unwrap().unwrap().deadline, deadline);
+        held = wanted;
+    }
+}
