@@ -364,7 +364,13 @@ impl Pager {
         (function, withdraws): (impl DeclaredFn<T> + Send, fn(&T) -> bool),
     ) -> Running<Option<Committed<T>>> {
         let names = keys.iter().filter(|key| key.may_write).map(|key| &*key.name);
-        self.adopt_spills(names.clone().filter(|_| keys.len() < MAX_TRANSACTION_KEYS / 2));
+        // A spill adds its anchor to the keys, and a sweep has declared that already.
+        let is_sweep = keys
+            .iter()
+            .any(|it| matches!(self.0.client.lists().record(&it.name), Some(Record::Anchor(_))));
+        self.adopt_spills(
+            names.clone().filter(|_| !is_sweep && keys.len() < MAX_TRANSACTION_KEYS / 2),
+        );
         self.arrive(names);
         let Shared { client, replaces_update, is_divisible, .. } = &*self.0;
         let is_divisible = is_divisible.load(Relaxed);
