@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use quorate_commands::List;
 use quorate_protocol::record::Id;
+use quorate_protocol::time::Micros;
 
 use super::{Event, Spooled};
 use crate::spooled::{Head, Whole};
@@ -70,6 +71,9 @@ pub(super) async fn read(
     earlier: Option<Content>,
 ) -> Result<Change, Error> {
     let list = open(&head.content.bytes)?;
+    // The consumer may come to this change after the earlier deadline, and has then let the list expire.
+    let end = |content: &Content| content.deadline.unwrap_or(Micros::MAX);
+    let earlier = earlier.filter(|it| end(it) >= end(&head.content));
     let earlier = earlier.map_or(Ok(List::default()), |it| open(&it.bytes))?;
     let mut kept = list.common_prefix(&earlier);
     let rest = Content { bytes: encode(&list.without_prefix(kept))?, ..head.content };

@@ -116,12 +116,14 @@ impl Job<'_> {
             let saved = self.input.lines;
             let (batch, goes_on) = Batch::read(&mut self.input, u64::MAX);
             let held = read_all(self.client, &batch.entries)?;
-            let steps = batch.entries.iter().zip(&held).map(|(entry, &held)| {
-                match self.changes.contains(self.client, entry.name()) {
+            let steps =
+                batch.entries.iter().zip(&held).enumerate().map(|(at, (entry, &held))| match self
+                    .changes
+                    .contains(self.client, entry.name())
+                {
                     true => Ok(Step::Leave),
-                    false => self.writer.step(entry, held),
-                }
-            });
+                    false => self.writer.step((&batch, at), held),
+                });
             let steps = steps.collect::<Result<Vec<_>>>()?;
             self.writer.check(&batch, &steps)?;
             self.save(saved, held.iter().map(|held| held.version()).collect())?;

@@ -3,6 +3,7 @@
 mod backup;
 mod changes;
 mod checkpoint;
+mod cutoff;
 mod digest;
 mod expired;
 mod export;
@@ -48,18 +49,25 @@ impl Command {
         if !matches!(self, Self::Changes(_)) {
             stop_on_signals()?;
         }
-        let client = || anyhow::Ok(Client::open(global.config()?)?);
+        let client = || open(global).map(|(client, _)| client);
         match self {
             Self::List(list) => list.run(&client()?, global.json),
             Self::Export(export) => export.run(client, global.json),
             Self::Changes(changes) => changes.run(client),
             Self::Import(import) => import.run(&client()?, global.json),
             Self::BackupKey(key) => key.run(),
-            Self::Backup(backup) => backup.run(&client()?, &own_access(global)?, global.json),
+            Self::Backup(backup) => backup.run(&open(global)?, global.json),
             Self::CheckBackup(check) => check.run(global),
-            Self::Restore(restore) => restore.run(&client()?, global),
+            Self::Restore(restore) => restore.run(&open(global)?, global),
         }
     }
+}
+
+/// A client and its credential. That may come through a pipe, so it is read once.
+fn open(global: &Global) -> anyhow::Result<(Client, Access)> {
+    let config = ClientConfig::load(global.config()?)?;
+    let (map, access) = (config.newest_map()?, config.access()?);
+    Ok((Client::new(map, &access, config.options())?, access))
 }
 
 /// The credential in `--config`.

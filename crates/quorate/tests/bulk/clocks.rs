@@ -79,10 +79,10 @@ fn a_backup_with_misdated_points_restores_each_and_goes_on_with_right_times() {
     let is_wrong = Arc::new(AtomicBool::new(false));
     let wrong = is_wrong.clone();
     observe(&mut cluster, move |reply| {
-        if let Reply::Clock { time, .. } = reply
+        if let Reply::Found { found, .. } = reply
             && wrong.load(Relaxed)
         {
-            *time += 3600 * SECOND;
+            found.clock += 3600 * SECOND;
         }
     });
     let (client, here) = (cluster.client(), cluster.dir.path());

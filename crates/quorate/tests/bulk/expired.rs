@@ -50,3 +50,34 @@ fn a_restore_neither_writes_a_key_that_has_expired_nor_merges_it_over_a_live_one
     succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
     assert_eq!(contents(&cluster), contents(&target));
 }
+
+#[test]
+fn an_import_neither_writes_an_exported_key_that_has_expired_nor_puts_it_over_a_live_one() {
+    let (cluster, old) =
+        (TestCluster::start(1), r#""value":"old","expires_at_us":1500000000000000"#);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    let lines = [
+        format!(r#"{{"key":"first",{old},"export_start":true}}"#),
+        format!(r#"{{"key":"absent",{old}}}"#),
+        r#"{"key":"lasting","value":"old"}"#.into(),
+        format!(r#"{{"key":"last",{old},"export_end":4}}"#),
+    ];
+    fs::write(here.join("export"), lines.join("\n")).unwrap();
+    for name in ["first", "last"] {
+        client.put(name, "new").wait().unwrap();
+    }
+    for options in ["", " --overwrite"] {
+        let said = succeeds(quorate(&cluster, here, &format!("import export{options}")));
+        assert!(
+            said.contains("3 keys had already expired") && said.contains("Imported 1 key."),
+            "{said}"
+        );
+        assert_eq!(Vec::from_iter(contents(&cluster).into_values()), [b"new", b"new", b"old"]);
+        assert!(is_unwritten(&cluster, "absent"));
+    }
+
+    // In any other file, such as a stream's, it is the key's latest state.
+    fs::write(here.join("changes"), format!(r#"{{"key":"first",{old}}}"#)).unwrap();
+    succeeds(quorate(&cluster, here, "import changes --overwrite"));
+    assert_eq!(client.get("first").wait().unwrap(), None);
+}

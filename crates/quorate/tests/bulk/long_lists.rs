@@ -141,6 +141,12 @@ fn a_stream_of_appends_has_each_element_once_and_follows_any_other_edit() {
     for first in (102..150).step_by(3) {
         assert_eq!(after(&push(first..first + 3)), 3, "from {first}");
     }
+    // A consumer may have let the list expire before it comes to a line that puts the deadline off.
+    let lifetimes = [("2h", false), ("4h", true), ("3h", false), ("--never", true)];
+    for ((lifetime, is_put_off), at) in lifetimes.into_iter().zip(0..) {
+        succeeds(quorate(&cluster, cluster.dir.path(), &format!("expire log {lifetime}")));
+        assert_eq!(after(&push(at..at + 1)) > 150, is_put_off, "after {lifetime}");
+    }
     let edits: [&[&str]; 9] = [
         &["LTRIM", "log", "5", "-1"],
         &["LSET", "log", "70", "edited"],

@@ -72,7 +72,7 @@ fn an_overwrite_of_a_full_namespace_deletes_no_key_that_it_must_put_back() {
     let wanted = contents(&cluster);
     put_all(&client, "account", 20, &[b'2'; 500]);
     // Deleting these frees nothing.
-    put_all(&client, "junk", 500, b"");
+    put_all(&client, "junk", 500, b"0");
     limit(&cluster, 90);
     succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
     assert!(contents(&cluster) == wanted);

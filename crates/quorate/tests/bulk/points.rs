@@ -394,6 +394,32 @@ fn a_restore_takes_no_earlier_point_in_place_of_one_that_it_cannot_read() {
     succeeds(restore(&points[0].0));
 }
 
+#[test]
+fn a_copy_of_a_growing_backup_gives_its_newest_whole_point_and_says_so() {
+    let (cluster, target) = (with_a_key(1), TestCluster::start(1));
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    let all = || files(&here.join("b"), "");
+    let add_point = |value: &str| {
+        client.put("k", value).wait().unwrap();
+        next_point(&cluster, &mut follow(&cluster, ""));
+    };
+    add_point("old");
+    let old = all();
+    ["newer", "newest"].into_iter().for_each(add_point);
+    let time = points(&cluster).pop().unwrap().0;
+    for kind in ["step-", "part-"] {
+        let lost =
+            Vec::from_iter(files(&here.join("b"), kind).into_iter().filter(|it| !old.contains(it)));
+        let lost = if kind == "step-" { &lost[..1] } else { &lost[..] };
+        lost.iter().for_each(|it| fs::rename(it, it.with_added_extension("gone")).unwrap());
+        let check = "check-backup b --identity key";
+        assert!(succeeds(quorate(&cluster, here, check)).contains("newest whole point"));
+        fails(quorate(&cluster, here, &format!("{check} --at {time}")), kind);
+        assert_eq!(restored(&cluster, &target, "").get("k").wait().unwrap(), Some("old".into()));
+        lost.iter().for_each(|it| fs::rename(it.with_added_extension("gone"), it).unwrap());
+    }
+}
+
 /// If this fails, the format needs a new version.
 #[test]
 fn a_backup_of_the_first_release_with_points_restores() {

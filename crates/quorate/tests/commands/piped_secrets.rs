@@ -60,6 +60,15 @@ fn a_namespace_lives_with_all_its_secrets_in_pipes() {
     app(&kept, "restore copy --identity -", &identity).ok();
     assert_eq!(app(&kept, "get key", "").ok(), "value");
 
+    // A pipe gives the credential only once.
+    let config = "map_file = 'cluster/operator/cluster.map'\ncredential_file = '/dev/stdin'";
+    fs::write(dev.path("piped.toml"), config).unwrap();
+    dev.run("backup-key key").ok();
+    for line in ["backup again --recipient key.pub", "restore again --identity key"] {
+        piped(&dev, &format!("--config piped.toml {line}"), &secret_of(&kept)).ok();
+    }
+    take(&dev.path("key"));
+
     for entry in fs::read_dir(dev.dir()).unwrap() {
         quorate_files::spare_secret(&entry.unwrap().path()).unwrap();
     }

@@ -85,6 +85,13 @@ enum Contents {
 }
 
 impl Opening {
+    /// Spares it reading the credential in `--config`, which its caller has done.
+    pub(crate) fn trust_by_default(&self, own: &Access) {
+        if self.signer.is_empty() {
+            self.trusted.get_or_init(|| vec![own.key.public()]);
+        }
+    }
+
     /// A restore gives a `scope`, which stands for the keys that it writes.
     pub(crate) fn open(&self, global: &Global, scope: Option<Id>) -> Result<Archive> {
         let (slots, mut bookmark) = (SlotSet::from_fn(|_| true), None);
@@ -100,7 +107,8 @@ impl Opening {
             let point = self.with_points((&folder, &identity), global, |points| {
                 match Bookmark::all(&folder)?.into_iter().find(|it| Some(it.request) == request) {
                     Some(begun) => resume(&points, begun),
-                    None => points.find(at),
+                    None if self.at.is_some() => points.find(at),
+                    None => points.newest(scope.is_none()),
                 }
             })?;
             bookmark =

@@ -84,7 +84,7 @@ pub(crate) struct Backup {
 }
 
 impl Backup {
-    pub(super) fn run(self, client: &Client, access: &Access, json: bool) -> Result<()> {
+    pub(super) fn run(self, (client, access): &(Client, Access), json: bool) -> Result<()> {
         let recipient = key::read_recipient(&self.recipient)?;
         let folder = Folder::lock(&self.directory, self.shard)?;
         let scratch = temp_dir(&folder.lasting_path())?;

@@ -1,6 +1,7 @@
 //! Finds a backup's restore points, and the files of each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorate_protocol::map::{SLOTS, SlotSet};
@@ -9,7 +10,11 @@ use quorate_protocol::time::{Micros, Now, SECOND};
 use super::folder::Folder;
 use super::format::{File, Hash, Link, Name, Origin, Part, Range, Step};
 use super::parts::read_hashed;
+use crate::output::note;
 use crate::times::date;
+
+/// The longest that a tool which copies a backup is taken to read its directory. An older file that is missing has been lost.
+const LONGEST_LISTING: Micros = 120 * SECOND;
 
 /// A namespace as it was at one instant.
 pub(super) struct Point {
@@ -17,6 +22,8 @@ pub(super) struct Point {
     pub(super) origin: Origin,
     pub(super) time: Micros,
     pub(super) parts: Parts,
+    /// Whether the steps after it are known to lack files.
+    is_last_whole: bool,
 }
 
 /// The parts of some ranges, and of the steps since.
@@ -134,6 +141,47 @@ impl Points<'_> {
         }))
     }
 
+    /// The latest point, or in a copy of a growing backup the latest that has all its files. Such a copy can have a step
+    /// and lack files that were made just before that, since reading a directory is no snapshot.
+    pub(super) fn newest(mut self, needs_indexes: bool) -> Result<Point> {
+        let newest = self.find(Micros::MAX);
+        let time_of_last =
+            |points: &Self| points.step(*points.numbers.last()?).ok().map(|it| it.body.time);
+        let Some((end, lack)) = time_of_last(&self).zip(self.lack(&newest, needs_indexes)) else {
+            return newest;
+        };
+        while time_of_last(&self).is_some_and(|time| time.abs_diff(end) <= LONGEST_LISTING) {
+            self.numbers.pop_last();
+            let earlier = self.find(Micros::MAX);
+            if self.lack(&earlier, needs_indexes).is_none() {
+                let Ok(point) = earlier else { break };
+                note(format_args!(
+                    "The newest steps are incomplete, as in a copy of a backup that was growing: {lack}. Taking the \
+                     newest whole point, {}.",
+                    date(point.time)
+                ));
+                return Ok(Point { is_last_whole: true, ..point });
+            }
+        }
+        newest
+    }
+
+    /// Names a file that is not there, if the search for a point has met one, or if the point needs one.
+    fn lack(&self, found: &Result<Point>, needs_indexes: bool) -> Option<String> {
+        let Parts { ranges, changes } = match found {
+            Ok(point) => &point.parts,
+            Err(error) => {
+                let is_lack = error.downcast_ref::<io::Error>()?.kind() == io::ErrorKind::NotFound;
+                return is_lack.then(|| error.to_string());
+            }
+        };
+        let parts = ranges.iter().map(|it| &it.0).chain(changes);
+        let mut files =
+            parts.flat_map(|it| it.files().into_iter().take(1 + usize::from(needs_indexes)));
+        let (name, ..) = files.find(|it| self.folder.length(it.0).is_none())?;
+        Some(format!("{:?} is missing", self.folder.path_of(name)))
+    }
+
     /// The point with just this time. One that is misdated lies before points with earlier times.
     fn dated(&self, time: Micros, numbers: std::ops::Range<u64>) -> Option<File<Step>> {
         let mut steps = self.numbers.range(numbers).rev().filter_map(|it| self.step(*it).ok());
@@ -147,12 +195,13 @@ impl Points<'_> {
 
     fn point(&self, File { origin, body, link }: File<Step>) -> Result<Point> {
         let parts = Parts::of(self.folder, &body.ranges, link)?;
-        Ok(Point { step: link, origin, time: body.time, parts })
+        Ok(Point { step: link, origin, time: body.time, parts, is_last_whole: false })
     }
 
     /// Checks the hash of each file that any point needs, but for the parts of `read`. Gives the points' times.
     pub(super) fn check_all(&self, read: &Point) -> Result<Vec<Micros>> {
         let last = *self.numbers.last().with_context(|| self.unfinished())?;
+        let last = if read.is_last_whole { read.step.step } else { last };
         let first = self.step(last)?.body.first_point.with_context(|| self.unfinished())?;
         let skipped = read.parts.ranges.iter().map(|it| &it.0).chain(&read.parts.changes);
         let mut checked = BTreeSet::from_iter(skipped.map(|part| part.file.hash));

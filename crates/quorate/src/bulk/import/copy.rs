@@ -64,7 +64,7 @@ fn put_all(
                 match page.pop() {
                     Some(Ok(entry)) => {
                         first.note(client, &entry)?;
-                        return Ok(Some((entry, 0)));
+                        return Ok(Some((entry, (0, false))));
                     }
                     Some(Err((name, cause))) => progress.aside(|| skip(&name, &cause))?,
                     None => match source.next(client).context(READ_FAILED)? {
@@ -75,7 +75,7 @@ fn put_all(
             }
         });
         let held = read_all(client, &batch.entries)?;
-        let steps = batch.entries.iter().zip(held).map(|(entry, held)| writer.step(entry, held));
+        let steps = held.into_iter().enumerate().map(|(at, held)| writer.step((&batch, at), held));
         let steps = steps.collect::<Result<Vec<_>>>()?;
         writer.check(&batch, &steps)?;
         writer.put(batch, steps)?;

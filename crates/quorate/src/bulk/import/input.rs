@@ -22,7 +22,7 @@ const DEADLINES: Range<u64> = 10u64.pow(15)..10u64.pow(18);
 fn decode(decoder: &mut Decoder, start: &[u8], rest: &mut dyn Read) -> Result<Option<Whole>> {
     let entry = decoder.decode(start, rest)?;
     let deadline = entry.as_ref().and_then(|entry| entry.deadline());
-    let is_exported = |deadline| deadline >= DEADLINES.end && decoder.has_met_an_export();
+    let is_exported = |deadline| deadline >= DEADLINES.end && decoder.exports() > 0;
     ensure!(
         deadline.is_none_or(|deadline| DEADLINES.contains(&deadline) || is_exported(deadline)),
         "`expires_at_us` counts microseconds since 1970, and this one is before 2002 or after the \
@@ -110,11 +110,12 @@ impl Input {
     }
 
     /// The next entry that is not after line `last`. A line with a mistake is not counted.
-    pub(super) fn next(&mut self, last: u64) -> Result<Option<Whole>> {
+    /// It also says whether the entry is an export's.
+    pub(super) fn next(&mut self, last: u64) -> Result<Option<(Whole, bool)>> {
         while self.lines < last && self.read()? {
-            let entry = self.count(decode)?;
-            if entry.is_some() {
-                return Ok(entry);
+            let before = (self.decoder.is_in_an_export(), self.decoder.exports());
+            if let Some(entry) = self.count(decode)? {
+                return Ok(Some((entry, before.0 || self.decoder.exports() > before.1)));
             }
         }
         Ok(None)

@@ -108,7 +108,7 @@ pub(super) fn resume(
         let (batch, goes_on) = Batch::read(&mut input, state.saved);
         for (index, held) in read_all(client, &batch.entries)?.into_iter().enumerate() {
             let entry = &batch.entries[index];
-            if !review.is_imported(entry, held, writer)? {
+            if !writer.has_lapsed((&batch, index))? && !review.is_imported(entry, held, writer)? {
                 review.note_change(entry, batch.numbers[index])?;
             }
         }
@@ -124,7 +124,7 @@ pub(super) fn resume(
     let (mut steps, mut doubtful) = (vec![Step::Leave; batch.entries.len()], Vec::new());
     for (index, held) in read_all(client, &batch.entries)?.into_iter().enumerate() {
         let entry = &batch.entries[index];
-        if review.is_imported(entry, held, writer)? {
+        if writer.has_lapsed((&batch, index))? || review.is_imported(entry, held, writer)? {
             continue;
         }
         let was_written = match (state.before[index], held.version()) {
@@ -136,7 +136,7 @@ pub(super) fn resume(
         } else if was_written.is_none() {
             doubtful.push(batch.numbers[index]);
         } else {
-            steps[index] = match (writer.step(entry, held)?, held.version()) {
+            steps[index] = match (writer.step((&batch, index), held)?, held.version()) {
                 (Step::Always, Some(version)) => Step::UnlessWritten(version),
                 (step, _) => step,
             };

@@ -11,6 +11,7 @@ use serde_json::json;
 use super::batch::Batch;
 use super::reads::{Held, read_keys};
 use crate::bulk::WRITE_FAILED;
+use crate::bulk::cutoff::Cutoff;
 use crate::bulk::digest::{self, Digest};
 use crate::bulk::expired::Expired;
 use crate::output::{count, note, say};
@@ -39,6 +40,8 @@ pub(super) enum Step {
     UnlessWritten(Version),
     /// Its key holds it already.
     Done,
+    /// It is an export's, and has expired.
+    Lapsed,
     /// This run has nothing to do with it, since an earlier one came to its key.
     Leave,
     /// Its key holds a value that the import may not replace.
@@ -54,6 +57,7 @@ pub(super) struct Writer<'a> {
     /// How many lines it has imported, and how many conflicts it has left.
     pub(super) imported: usize,
     left: usize,
+    cutoff: Cutoff<'a>,
     expired: Expired,
     /// Whether its entries come from lines, which an error can name.
     pub(super) has_lines: bool,
@@ -62,7 +66,8 @@ pub(super) struct Writer<'a> {
 impl<'a> Writer<'a> {
     pub(super) fn new(client: &'a Client, policy: Policy) -> Self {
         let (loader, own, expired) = (Loader::new(client), HashSet::new(), Expired::default());
-        Self { client, loader, policy, own, imported: 0, left: 0, expired, has_lines: true }
+        let cutoff = Cutoff::new(client, None);
+        Self { client, loader, policy, own, imported: 0, left: 0, cutoff, expired, has_lines: true }
     }
 
     /// Notes a value that this import has put, in this run or an earlier one.
@@ -72,8 +77,16 @@ impl<'a> Writer<'a> {
         }
     }
 
-    pub(super) fn step(&self, entry: &Whole, held: Held) -> Result<Step> {
+    /// Whether an entry counts as absent from its export, and so replaces no live key. Any other line is put although it
+    /// has expired, since it may be the last of several for its key.
+    pub(super) fn has_lapsed(&self, (batch, at): (&Batch, usize)) -> Result<bool> {
+        Ok(batch.are_exported[at] && self.cutoff.has_passed(batch.entries[at].deadline())?)
+    }
+
+    pub(super) fn step(&self, (batch, at): (&Batch, usize), held: Held) -> Result<Step> {
+        let entry = &batch.entries[at];
         Ok(match held {
+            _ if self.has_lapsed((batch, at))? => Step::Lapsed,
             // Even an equal value is put, to outrank any write whose outcome is still unknown.
             _ if self.policy.overwrite => Step::Always,
             Held::Absent(version) => Step::UnlessWritten(version),
@@ -94,12 +107,19 @@ impl<'a> Writer<'a> {
 
     /// Takes each entry's step, and returns once all are saved.
     pub(super) fn put(&mut self, batch: Batch, steps: Vec<Step>) -> Result<()> {
-        let left = steps.iter().filter(|step| matches!(step, Step::Leave | Step::Conflict)).count();
+        let left = steps
+            .iter()
+            .filter(|step| matches!(step, Step::Lapsed | Step::Leave | Step::Conflict))
+            .count();
         let (mut conditional, mut refused) = (Vec::new(), HashSet::new());
         for ((entry, line), step) in batch.entries.into_iter().zip(batch.numbers).zip(steps) {
             let since = match step {
                 Step::Done => {
                     self.note_own(digest::of_entry(&entry)?);
+                    continue;
+                }
+                Step::Lapsed => {
+                    self.expired.0 += 1;
                     continue;
                 }
                 Step::Leave | Step::Conflict => continue,

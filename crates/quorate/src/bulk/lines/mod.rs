@@ -324,7 +324,7 @@ impl Decoder {
     /// a value.
     pub(super) fn decode(&mut self, start: &[u8], rest: impl Read) -> Result<Option<Whole>> {
         self.note_input(start);
-        let parsed = parse(start, rest, self.starts > self.ends)?;
+        let parsed = parse(start, rest, self.is_in_an_export())?;
         let Some((line, elements)) = parsed else { return Ok(None) };
         ensure!(!line.export_failed, INCOMPLETE);
         self.starts += u64::from(line.export_start);
@@ -360,9 +360,14 @@ impl Decoder {
         self.has_input |= line.iter().any(|byte| b" {".contains(byte));
     }
 
-    /// Whether it has met an export's first entry.
-    pub(super) fn has_met_an_export(&self) -> bool {
-        self.starts > 0
+    /// How many exports have begun.
+    pub(super) fn exports(&self) -> u64 {
+        self.starts
+    }
+
+    /// Whether the entries that it meets next belong to an export that has begun.
+    pub(super) fn is_in_an_export(&self) -> bool {
+        self.starts > self.ends
     }
 
     /// Call it after the last line.

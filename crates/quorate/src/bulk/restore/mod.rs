@@ -2,7 +2,6 @@
 //!
 //! It reads the whole backup, compares the namespace with it, puts what is missing, and compares them again.
 
-mod cutoff;
 mod place;
 mod room;
 mod selection;
@@ -12,6 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use quorate_client::keys::Access;
 use quorate_client::sorted::Known;
 use quorate_client::spooled::Whole;
 use quorate_client::{Client, Error, Kind, MAX_VALUE, Scan};
@@ -19,11 +19,11 @@ use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::encode;
 use serde_json::{Value, json};
 
-use self::cutoff::Cutoff;
 use self::place::{Place, Reached};
 use self::selection::{Matches, Selecting, Selection};
 use self::wanted::{Difference, Present, Wanted, is_held};
 use super::backup::{Archive, Opening};
+use super::cutoff::Cutoff;
 use super::source::Skipped;
 use super::{WRITE_FAILED, digest};
 use crate::cli::Global;
@@ -81,7 +81,8 @@ pub(crate) struct Restore {
 }
 
 impl Restore {
-    pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
+    pub(super) fn run(self, (client, access): &(Client, Access), global: &Global) -> Result<()> {
+        self.opening.trust_by_default(access);
         let selection = Selection::new(&self.selecting);
         let scope = client.id(encode(&("quorate restore", &selection)));
         let mut backup = self.opening.open(global, Some(scope))?;

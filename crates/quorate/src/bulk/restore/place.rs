@@ -21,7 +21,7 @@ const BYTES: usize = 64 << 20;
 pub(super) struct Reached {
     /// How many keys it has put.
     pub(super) done: u64,
-    /// Its [cutoff](super::cutoff), on which the numbers of the keys depend.
+    /// Its [cutoff](crate::bulk::cutoff), on which the numbers of the keys depend.
     pub(super) cutoff: Option<Micros>,
 }
 

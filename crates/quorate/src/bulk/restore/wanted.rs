@@ -14,9 +14,9 @@ use quorate_client::spooled::Whole;
 use quorate_client::{Client, Entry, Error, Id, Kind, Loader, Scan, ScanPosition};
 use quorate_protocol::time::Micros;
 
-use super::cutoff::Cutoff;
 use super::selection::{Matches, Selection};
 use crate::bulk::backup::{Archive, Picks};
+use crate::bulk::cutoff::Cutoff;
 use crate::bulk::expired::Expired;
 use crate::bulk::source::{Skipped, explain};
 use crate::bulk::{cores, digest};

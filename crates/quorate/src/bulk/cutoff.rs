@@ -1,4 +1,4 @@
-//! Decides which of a backup's keys have expired. A restore treats those as keys that the backup lacks.
+//! Decides which keys of a backup or an export have expired since. Those count as keys that it lacks.
 
 use std::sync::OnceLock;
 
@@ -6,10 +6,10 @@ use anyhow::{Context, Result};
 use quorate_client::{Client, Error};
 use quorate_protocol::time::Micros;
 
-/// One time for all readings of the backup, so that each gives the same keys.
+/// One time for all readings of a backup, so that each gives the same keys.
 ///
-/// It is the servers' time and not the point's, since a wrong clock may have dated that. It is read at the first deadline,
-/// so that a backup with none needs no clock.
+/// It is the servers' time and not the backup's, since a wrong clock may have dated that. It is read at the first deadline,
+/// so that a job with none needs no clock.
 pub(super) struct Cutoff<'a> {
     client: &'a Client,
     time: OnceLock<Result<Micros, Error>>,
