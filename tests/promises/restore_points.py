@@ -109,7 +109,9 @@ class History:
 def restore(cluster: Cluster, config: tuple[str, str], time_us: int, shards: int) -> Point:
     at = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=time_us)
     words = [*config, "restore", "points", *IDENTITY, "--at", f"{at:%Y-%m-%dT%H:%M:%S.%fZ}"]
-    words += ["--prefix", PREFIX, "--overwrite", "--allow-other-namespace", "--shard"]
+    # A point may be from before the first write.
+    words += ["--prefix", PREFIX, "--allow-unmatched"]
+    words += ["--overwrite", "--allow-other-namespace", "--shard"]
     with ThreadPoolExecutor(shards) as threads:
         list(threads.map(lambda n: cluster.run(*words, f"{n + 1}/{shards}"), range(shards)))
     lines = map(json.loads, cluster.run(*config, "export", "-").splitlines())

@@ -28,14 +28,14 @@ def run(page: str) -> dict[str, Any]:
 
 
 class Readme(unittest.TestCase):
-    page, prefix, decline = "README.md", "", "declined"
+    page, balance, decline = "README.md", "{}", "declined"
 
     def setUp(self) -> None:
         self.names = run(self.page)
         self.addCleanup(self.names["store"].close)
         self.store = self.enterContext(redis.Redis("127.0.0.1", PORT, decode_responses=True))
         self.payer, self.payee = f"{self.id()}.payer", f"{self.id()}.payee"
-        self.balances = [self.prefix + self.payer, self.prefix + self.payee]
+        self.balances = [self.balance.format(it) for it in [self.payer, self.payee]]
 
     def pay(self, payee: str, amount: str) -> Any:
         return self.store.eval(self.names["transfer"], 3, self.id(), self.payer, payee, amount)
@@ -54,7 +54,7 @@ class Readme(unittest.TestCase):
             for payer, payee, amount in [(bad, "0", "25"), ("2000", bad, "25"), ("2000", "0", bad)]:
                 with self.subTest(payer=payer, payee=payee, amount=amount):
                     self.fund(payer, payee)
-                    self.store.delete(self.id(), f"order/{self.payer}/order")
+                    self.store.delete(self.id(), f"user/{self.payer}/order/order")
                     self.assert_refused(amount)
 
     def test_a_payee_of_another_kind_moves_no_money(self) -> None:
@@ -79,7 +79,7 @@ class Readme(unittest.TestCase):
 
 
 class Wallet(Readme):
-    page, prefix, decline = "docs/wallet.md", "balance/", "too little"
+    page, balance, decline = "docs/wallet.md", "user/{}/balance", "too little"
 
     def pay(self, payee: str, amount: str) -> Any:
         return self.names["pay"](self.payer, payee, "order", amount)
@@ -87,9 +87,9 @@ class Wallet(Readme):
     def test_a_history_of_another_kind_moves_no_money(self) -> None:
         self.fund("100", "0")
         for user in [self.payer, self.payee]:
-            self.store.set(f"history/{user}", "none")
+            self.store.set(f"user/{user}/history", "none")
             self.assert_refused("25")
-            self.store.delete(f"history/{user}")
+            self.store.delete(f"user/{user}/history")
 
     def test_the_outbox_gives_each_payment_once_and_again_after_a_crash(self) -> None:
         self.fund("100", "0")
@@ -104,8 +104,9 @@ class Wallet(Readme):
 
     def test_a_name_with_a_slash_reaches_no_other_order(self) -> None:
         self.fund("100", "0")
-        self.assertEqual(self.names["pay"](self.payer, self.payee, "a/b", 25), "paid")
-        self.assertEqual(self.names["pay"](f"{self.payer}/a", self.payee, "b", 25), "too little")
+        self.assertEqual(self.names["pay"](self.payer, self.payee, "order/b", 25), "paid")
+        other = f"{self.payer}/order"
+        self.assertEqual(self.names["pay"](other, self.payee, "b", 25), "too little")
 
 
 class Ledger(unittest.TestCase):
@@ -169,9 +170,9 @@ class Ledger(unittest.TestCase):
         self.assertEqual(self.settle("order", 1, "declined"), "bad order")
         self.assertEqual(self.names["settle"](self.payer, self.payer, "order", 1), "bad order")
         for spoil in [self.store.set, self.store.rpush]:
-            spoil(f"account/{self.payee}", "1e3 lines")
+            spoil(f"user/{self.payee}/account", "1e3 lines")
             self.assertRaises(redis.ResponseError, self.settle, "order", 1)
-            self.store.delete(f"account/{self.payee}")
+            self.store.delete(f"user/{self.payee}/account")
         self.assert_balances(100, 0)
 
     def test_a_long_history_keeps_its_balance(self) -> None:
