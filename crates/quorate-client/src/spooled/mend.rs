@@ -29,6 +29,9 @@ struct Stretch {
     new: Range<usize>,
 }
 
+/// The positions in a new list of the elements that a key has kept, and that list's length.
+type Kept = (Vec<Range<usize>>, usize);
+
 /// Gives a list's elements in order, about a record's worth at a time.
 fn portions(list: &Whole) -> Box<dyn Iterator<Item = Result<Vec<Bytes>, Error>> + '_> {
     match list {
@@ -138,9 +141,8 @@ impl Client {
         Ok(())
     }
 
-    /// Gives the positions in `new` of what is left, and its length. It does nothing unless the key holds a long list
-    /// with some of its elements.
-    fn trim(&self, new: &Whole) -> Result<Option<(Vec<Range<usize>>, usize)>, Error> {
+    /// It does nothing unless the key holds a long list with some of the elements of `new`.
+    fn trim(&self, new: &Whole) -> Result<Option<Kept>, Error> {
         let (held, version) = self.get_versioned_content(new.name()).wait()?;
         let Some(Err(head)) = held.map(|it| Whole::of_content(new.name().into(), it)) else {
             return Ok(None);
