@@ -122,6 +122,18 @@ tests:
           - {labels: '{alertname="QuorateReplicaNotVoting"}', value: 1}
           - {labels: '{alertname="QuorateSlowDisk"}', value: 1}
           - {labels: '{alertname="QuorateStoreDamaged"}', value: 1}
+  - name: a replica finds damage before its first scrape
+    interval: 1m
+    input_series:
+      - {series: 'quorate_replica_damage_total{instance="a"}', values: '1x70'}
+      - {series: 'quorate_replica_recent_damage{instance="a"}', values: '1x59 0x10'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="QuorateStoreDamaged"}', value: 1}]
+      - expr: *firing
+        eval_time: 65m
+        exp_samples: []
   - name: a gateway meets a liar, fails commands, and dies
     interval: 1m
     input_series:

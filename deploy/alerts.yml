@@ -78,7 +78,8 @@ groups:
         annotations:
           summary: "The index on {{ $labels.instance }} has filled four fifths of its memory"
       - alert: QuorateStoreDamaged
-        expr: increase(quorate_replica_damage_total[1h]) > 0
+        # The counter misses what is found at a start, and the gauge what was found before a restart.
+        expr: increase(quorate_replica_damage_total[1h]) > 0 or quorate_replica_recent_damage == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage in its store"

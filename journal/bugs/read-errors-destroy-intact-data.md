@@ -69,4 +69,4 @@ To do so at a later start was rejected: by then the store may have dropped those
 read of an open in turn, and covers the rest of the store's part. `read_errors` in the protocol's hostile tests has the rule on refusals, with the mutant
 `refusal-counts-as-lacking`.
 
-A later attempt is in [the store's unfinished fixes](../unfinished-fixes-of-the-store.md).
+A later attempt is in [the store's unfinished fixes](../unfinished-fixes-of-the-store.md). The rescue is [now undone](../undoing-a-rescue.md) once the errors pass.

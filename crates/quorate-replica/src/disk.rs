@@ -10,6 +10,7 @@ use std::time::Instant;
 use prometheus_client::metrics::histogram::Histogram;
 use quorate_member::Marker;
 use quorate_net::Waker;
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::storage::{Commit, DiskFull};
 use quorate_store::{CommitError, Writer};
 
@@ -17,6 +18,11 @@ use crate::marker::MarkerFile;
 
 /// The thread has ended. [`DiskThread::finish`] says why.
 pub(crate) struct Failed;
+
+/// A lost replica does nothing that discredits its real disk, so only then may the store return to that.
+pub(crate) fn confirm_rescue_unless_lost(writer: &mut Writer, next: Marker) -> io::Result<()> {
+    if next.condition == Condition::Lost { Ok(()) } else { writer.confirm_rescue() }
+}
 
 pub(crate) struct DiskThread<'scope> {
     commits: SyncSender<(Arc<Commit>, Marker)>,
@@ -39,6 +45,7 @@ impl<'scope> DiskThread<'scope> {
         let thread = thread::Builder::new().name("disk".into()).spawn_scoped(scope, move || {
             for (commit, marker) in queue {
                 let start = Instant::now();
+                confirm_rescue_unless_lost(&mut writer, marker)?;
                 let outcome = match writer.commit(&commit, || file.write(marker)) {
                     Ok(()) => Ok(()),
                     Err(CommitError::Full) => Err(DiskFull),

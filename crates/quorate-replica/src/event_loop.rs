@@ -27,6 +27,8 @@ pub(crate) enum Exit {
     Damaged(Damaged),
     /// This file of the store has left its directory.
     FileMissing(String),
+    /// The disk reads what a rescue gave up.
+    Readable,
     DiskFailed,
     Duplicate(Duplicate),
     Poll(io::Error),
@@ -152,6 +154,9 @@ impl<M: Machine> EventLoop<'_, '_, M> {
     fn tick(&mut self, now: Now) -> Result<(), Exit> {
         if let Some(name) = self.store.missing_file() {
             return Err(Exit::FileMissing(name.into()));
+        }
+        if self.store.can_undo_rescue() {
+            return Err(Exit::Readable);
         }
         if let Some(damage) = self.store.damage() {
             return Err(Exit::Damaged(damage));

@@ -21,6 +21,8 @@ use quorate_store::{Reader, Stats};
 
 /// The event loop counts as stuck once it has not reported for this long.
 const STUCK: Duration = Duration::from_secs(30);
+/// Damage counts as recent for this long. A counter can't show what was found before a process's first scrape.
+const RECENT: Duration = Duration::from_secs(3600);
 
 /// What the event loop last reported.
 #[derive(Clone, Debug)]
@@ -38,6 +40,7 @@ pub(crate) struct Health {
     store: Mutex<Option<Reader>>,
     commit_durations: Histogram,
     damage: Counter,
+    last_damage: Mutex<Option<Instant>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -51,6 +54,7 @@ impl Health {
             store: Mutex::default(),
             commit_durations: Histogram::new(exponential_buckets(0.000_125, 2.0, 16)),
             damage: Counter::default(),
+            last_damage: Mutex::default(),
         }
     }
 
@@ -60,6 +64,7 @@ impl Health {
 
     pub(crate) fn count_damage(&self) {
         self.damage.inc();
+        *lock(&self.last_damage) = Some(Instant::now());
     }
 
     pub(crate) fn attach(&self, store: Reader) {
@@ -92,6 +97,9 @@ impl Probe for Health {
             self.commit_durations(),
         );
         registry.register("damage", "Times that it found damage", self.damage.clone());
+        let is_recent = lock(&self.last_damage).is_some_and(|at| at.elapsed() < RECENT);
+        let help = "Whether it has found damage in the last hour";
+        registry.register("recent_damage", help, ConstGauge::new(u64::from(is_recent)));
         let report = lock(&self.report).clone();
         let stats = lock(&self.store).as_ref().map(Reader::stats);
         registry.register_collector(Box::new(Scrape(report.zip(stats))));

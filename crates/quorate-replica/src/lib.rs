@@ -18,11 +18,12 @@ mod origin;
 mod server;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
 use quorate_member::Machine;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
 
 pub use config::{Config, Tuning};
 pub use format::format;
@@ -42,9 +43,13 @@ pub fn serve_with<M: Machine>(
     config: &Config,
     wrap: impl FnMut(Replica) -> M,
 ) -> anyhow::Result<()> {
-    let stop = Arc::new(AtomicBool::new(false));
+    let [stop, exits_at_once] = [false, true].map(|it| Arc::new(AtomicBool::new(it)));
     for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, stop.clone()).context("can't handle signals")?;
+        flag::register_conditional_shutdown(signal, 0, exits_at_once.clone())
+            .and_then(|_| flag::register(signal, stop.clone()))
+            .context("can't handle signals")?;
     }
-    serve_until(config, &stop, wrap)
+    let key_and_map = server::read_key_and_map(config)?;
+    exits_at_once.store(false, Ordering::SeqCst);
+    server::serve_as(key_and_map, config, &stop, wrap)
 }

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use quorate_store::{OpenError, Opened, Options};
 use tracing::error;
 
+use crate::health::Health;
+
 const RETRY: Duration = Duration::from_millis(250);
 /// Read errors that last this long are taken for bad sectors, unless the whole disk is failing.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -17,6 +19,7 @@ pub(crate) fn open_store(
     dir: &Path,
     options: &Options,
     stop: &AtomicBool,
+    health: &Health,
 ) -> Result<Option<Opened>, OpenError> {
     let mut failing_since: Option<Instant> = None;
     loop {
@@ -25,6 +28,7 @@ pub(crate) fn open_store(
         match rescued.and_then(|()| quorate_store::open(dir, options.clone())) {
             Err(cause @ OpenError::Unread { .. }) if failing_since.is_none() => {
                 error!(%cause, "waiting for the disk");
+                health.count_damage();
                 failing_since = Some(Instant::now());
             }
             Err(OpenError::Unread { .. }) => {}

@@ -18,7 +18,7 @@ use quorate_store::BEFORE_STARTING_EMPTY;
 use tracing::{error, info, warn};
 
 use crate::checkers::Checkers;
-use crate::disk::DiskThread;
+use crate::disk::{DiskThread, confirm_rescue_unless_lost};
 use crate::duplicate::{Duplicate, DuplicateCheck};
 use crate::event_loop::{EventLoop, Exit};
 use crate::health::Health;
@@ -48,11 +48,23 @@ struct Server<'a> {
 pub fn serve_until<M: Machine>(
     config: &Config,
     stop: &AtomicBool,
+    wrap: impl FnMut(Replica) -> M,
+) -> anyhow::Result<()> {
+    serve_as(read_key_and_map(config)?, config, stop, wrap)
+}
+
+/// It changes nothing, and takes for ever if a command or a pipe does not answer.
+pub(crate) fn read_key_and_map(config: &Config) -> anyhow::Result<(SecretKey, Map)> {
+    config.check()?;
+    Ok((config.key()?, quorate_files::read_map(&config.map_file)?))
+}
+
+pub(crate) fn serve_as<M: Machine>(
+    (key, map): (SecretKey, Map),
+    config: &Config,
+    stop: &AtomicBool,
     mut wrap: impl FnMut(Replica) -> M,
 ) -> anyhow::Result<()> {
-    config.check()?;
-    let key = config.key()?;
-    let map = quorate_files::read_map(&config.map_file)?;
     let mut endpoint = Endpoint::new(&key).context("can't set up networking")?;
     let listening = endpoint.listen(config.listen);
     let address = listening.with_context(|| format!("can't listen on {}", config.listen))?;
@@ -82,9 +94,11 @@ pub fn serve_until<M: Machine>(
             // Nothing is known to be lost, so this is no more than a restart.
             Exit::Damaged(Damaged::Unread(cause) | Damaged::Derived(cause)) => {
                 error!(?cause, "the disk can't read the store; opening it again");
+                server.health.count_damage();
                 std::thread::sleep(SHORT_RUN.saturating_sub(start.elapsed()).min(REOPEN_PAUSE));
                 continue;
             }
+            Exit::Readable => continue,
             Exit::Damaged(damage) => damage,
             Exit::Stopped => {
                 info!("stopped");
@@ -138,14 +152,19 @@ impl Server<'_> {
     ) -> anyhow::Result<Exit> {
         let Self { config, key, map, endpoint, marker, health } = self;
         let options = config.store_options(&key.public());
-        let Some(store) = open_store(&config.data_dir, &options, stop)? else {
+        let Some(mut store) = open_store(&config.data_dir, &options, stop, health)? else {
             return Ok(Exit::Stopped);
         };
         let data_dir = &config.data_dir;
         let origin =
             origin::establish(data_dir).with_context(|| format!("can't read {data_dir:?}"))?;
         let disk = Disk { marker: marker.marker(), damaged: *met_damage || store.damaged, origin };
+        if store.damaged && !*met_damage {
+            health.count_damage();
+        }
         if origin != Origin::Own {
+            // The files from before a rescue would no longer count as a copy once this one had been adopted.
+            store.writer.confirm_rescue()?;
             warn!(
                 ?origin,
                 "the store is a copy, and serves no client until `quorate cluster restore`; one that \
@@ -159,7 +178,10 @@ impl Server<'_> {
             tuning: config.tuning.into(),
         };
         let replica = match Replica::start(Now::read(), settings, store.reader.clone(), disk) {
-            Ok((replica, first)) => marker.write(first).map(|()| replica)?,
+            Ok((replica, first)) => {
+                confirm_rescue_unless_lost(&mut store.writer, first)?;
+                marker.write(first).map(|()| replica)?
+            }
             Err(StartError::Damaged(damage)) => return Ok(Exit::Damaged(damage)),
             Err(error) => bail!("can't start on the store in {:?}: {error}", config.data_dir),
         };

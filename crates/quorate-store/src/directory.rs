@@ -17,7 +17,7 @@ use quorate_protocol::storage::Damaged;
 
 use crate::files::{Files, Link};
 use crate::name::{self, Name};
-use crate::{BIRTH_DRAFT, BIRTH_FILE, OpenError, RESTORE_MARK, identity, rescue};
+use crate::{BIRTH_DRAFT, BIRTH_FILE, OpenError, RESTORE_MARK, identity, rescue, undo};
 
 /// The format file, until it is complete.
 const DRAFT: &str = "creating";
@@ -39,6 +39,37 @@ pub const FLAGGED: &[u8] = b"!";
 /// A segment's number and a length, which the log has durably reached.
 pub type Mark = (u64, u64);
 
+/// The files that say what a directory holds.
+#[derive(Default, PartialEq)]
+struct Listing {
+    /// Oldest first.
+    segments: Vec<Name>,
+    bitmaps: Vec<String>,
+    /// Format files, and whatever is no part of a store.
+    others: Vec<String>,
+}
+
+impl Listing {
+    fn of(files: &Files) -> io::Result<Self> {
+        let (mut listing, mut names) = (Self::default(), files.names()?);
+        names.sort();
+        for name in names {
+            if let Some(segment) = Name::parse(&name) {
+                listing.segments.push(segment);
+            } else if name::BITMAPS.contains(&&*name) {
+                listing.bitmaps.push(name);
+            } else if !IGNORED.contains(&&*name)
+                && !name.starts_with(name::SPARE)
+                && ![rescue::KEPT, undo::SUFFIX].iter().any(|end| name.ends_with(end))
+            {
+                listing.others.push(name);
+            }
+        }
+        listing.segments.sort();
+        Ok(listing)
+    }
+}
+
 pub struct Directory {
     pub path: PathBuf,
     /// The store's identity. Its segments' names hold it.
@@ -48,11 +79,12 @@ pub struct Directory {
     /// Whether it had an earlier format then.
     pub was_upgraded: bool,
     pub files: Files,
-    flag_file: File,
+    flag_file: Lock,
     flag_link: Link,
     flagged: Mutex<bool>,
     damage: OnceLock<Damaged>,
     missing: OnceLock<String>,
+    readable: OnceLock<()>,
 }
 
 impl Directory {
@@ -60,47 +92,60 @@ impl Directory {
     pub fn open(path: &Path, owner: Option<u32>, rescues: bool) -> Result<Self, OpenError> {
         let io = |cause| OpenError::of(path, cause);
         quorate_files::create_dir(path, 0o700).map_err(io)?;
-        let handle = Lock::take(File::open(path).map_err(io)?).map_err(|error| match error {
-            TryLockError::WouldBlock => OpenError::Locked(path.into()),
-            TryLockError::Error(cause) => io(cause),
-        })?;
+        let lock = |file: io::Result<File>| {
+            Lock::take(file.map_err(io)?).map_err(|error| match error {
+                TryLockError::WouldBlock => OpenError::Locked(path.into()),
+                TryLockError::Error(cause) => io(cause),
+            })
+        };
+        let files = Files(lock(File::open(path))?);
 
-        let files = Files(handle);
-
-        let mut names = files.names().map_err(io)?;
-        let bitmaps = Vec::from_iter(names.extract_if(.., |name| name::BITMAPS.contains(&&**name)));
-        names.retain(|name| !IGNORED.contains(&name.as_str()) && !name.ends_with(rescue::KEPT));
-        names.retain(|name| !name.starts_with(name::SPARE));
-        names.sort();
-        let mut segments = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
-        segments.sort();
-        let formats = Vec::from_iter(names.iter().filter(|name| identity::is_format_file(name)));
-        let found = identity::find(path, &formats, &segments, owner)?;
+        let listing = Listing::of(&files).map_err(io)?;
+        let formats =
+            Vec::from_iter(listing.others.iter().filter(|it| identity::is_format_file(it)));
+        let found = identity::find(path, &formats, &listing.segments, owner)?;
         let store = found.unwrap_or_else(|| identity::draw(owner));
         let format_file = identity::format_file(store);
         let was_upgraded = formats.first().is_some_and(|old| **old != format_file);
-        match formats.first() {
-            // Earlier releases must refuse the store before any segment changes.
-            Some(&old) if was_upgraded => files.rename(old, &format_file).map_err(io)?,
-            Some(_) => {}
-            None if names.is_empty() => {
-                let draft = files.create(DRAFT).map_err(io)?;
-                draft.write_all_at(INTACT, 0).and_then(|()| draft.sync_all()).map_err(io)?;
-                files.rename(DRAFT, &format_file).map_err(io)?;
+        let (name, file) = match formats.first() {
+            Some(name) => (name.as_str(), files.open(name)),
+            None if listing.segments.is_empty() && !listing.others.is_empty() => {
+                return Err(OpenError::NotAStore(path.into()));
             }
-            None if segments.is_empty() => return Err(OpenError::NotAStore(path.into())),
-            None => {
+            None => (DRAFT, files.open_or_create(DRAFT)),
+        };
+        // On a network file system a directory's lock holds only on one machine, and a file's on all.
+        let flag_file = lock(file)?;
+        if files.has_lost(&Link::new(name.into(), &flag_file))
+            || Listing::of(&files).map_err(io)? != listing
+        {
+            return Err(OpenError::Locked(path.into()));
+        }
+        if name == DRAFT {
+            undo::discard(&files).map_err(io)?;
+            flag_file.set_len(0).map_err(io)?;
+            if listing.segments.is_empty() {
+                flag_file.write_all_at(INTACT, 0).map_err(io)?;
+            } else {
                 // The flag may have been up. An empty file says so, and needs no room.
                 tracing::warn!("the store is damaged: its format file is missing");
-                files.create(&format_file).map_err(io)?;
             }
+            flag_file.sync_all().map_err(io)?;
+        }
+        // Earlier releases must refuse the store before any segment changes.
+        if name != format_file {
+            files.rename(name, &format_file).map_err(io)?;
         }
         files.sync().map_err(io)?;
-        if rescues {
-            rescue::run(&files, &format_file, bitmaps, &segments).map_err(io)?;
-        }
 
-        let flag_file = files.open(&format_file).map_err(io)?;
+        undo::run_if_readable(&files, &flag_file).map_err(io)?;
+        let Listing { segments, bitmaps, .. } = Listing::of(&files).map_err(io)?;
+        let flag_file = match rescues {
+            true => {
+                rescue::run(&files, (&format_file, flag_file), bitmaps, &segments).map_err(io)?
+            }
+            false => flag_file,
+        };
         let flagged = read_at::<1>(&flag_file, 0).map_err(io)?.is_none_or(|flag| flag != INTACT);
         let (path, flagged, (damage, missing)) = (path.into(), flagged.into(), Default::default());
         let flag_link = Link::new(format_file, &flag_file);
@@ -115,6 +160,7 @@ impl Directory {
             flagged,
             damage,
             missing,
+            readable: OnceLock::new(),
         })
     }
 
@@ -159,6 +205,15 @@ impl Directory {
 
     pub fn missing_file(&self) -> Option<&str> {
         self.missing.get().map(String::as_str)
+    }
+
+    /// Notes that the next open would [undo] a rescue.
+    pub fn report_readable(&self) {
+        _ = self.readable.set(());
+    }
+
+    pub fn can_undo_rescue(&self) -> bool {
+        self.readable.get().is_some()
     }
 
     pub fn is_flagged(&self) -> bool {

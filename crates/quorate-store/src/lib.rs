@@ -9,6 +9,7 @@ mod identity;
 mod log;
 mod name;
 mod rescue;
+mod undo;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -183,12 +184,13 @@ pub struct Stats {
 /// Everything that the reader will show is durable by the time this returns.
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
     let directory = Arc::new(Directory::open(dir.as_ref(), options.owner, false)?);
+    let has_undo = undo::exists(&directory.files);
     let (source, sink) =
         log::open(&directory, &options).map_err(|error| OpenError::of(dir.as_ref(), error))?;
     let damaged = directory.is_flagged();
     Ok(Opened {
         reader: Reader { source, directory: directory.clone() },
-        writer: Writer { sink, directory, poisoned: false, owes_all_clear: damaged },
+        writer: Writer { sink, directory, poisoned: false, owes_all_clear: damaged, has_undo },
         damaged,
     })
 }
@@ -197,6 +199,9 @@ pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError
 ///
 /// Each file with such a sector is replaced by a copy of what can be read, and is itself kept under a
 /// name that ends in `.unread`. This fails with [`OpenError::Unread`] if the whole disk is failing.
+///
+/// Until [`Writer::confirm_rescue`], an open that can read those sectors returns the store to what it was before
+/// the rescue, and so forgets every commit since.
 pub fn rescue(dir: impl AsRef<Path>, options: Options) -> Result<(), OpenError> {
     Directory::open(dir.as_ref(), options.owner, true).map(drop)
 }
@@ -222,6 +227,11 @@ impl Reader {
     /// Cheap to poll.
     pub fn missing_file(&self) -> Option<&str> {
         self.directory.missing_file()
+    }
+
+    /// Whether the disk now reads what a [`rescue()`] gave up, so that the next open would undo that. Cheap to poll.
+    pub fn can_undo_rescue(&self) -> bool {
+        self.directory.can_undo_rescue()
     }
 
     /// How large the store is.
@@ -343,6 +353,7 @@ pub struct Writer {
     directory: Arc<Directory>,
     poisoned: bool,
     owes_all_clear: bool,
+    has_undo: bool,
 }
 
 impl Writer {
@@ -367,6 +378,15 @@ impl Writer {
         }
         self.poisoned = !matches!(result, Ok(()) | Err(CommitError::Full));
         result
+    }
+
+    /// Makes any [`rescue()`] final. It must come before a commit that may not be forgotten.
+    pub fn confirm_rescue(&mut self) -> io::Result<()> {
+        if self.has_undo {
+            undo::discard(&self.directory.files)?;
+            self.has_undo = false;
+        }
+        Ok(())
     }
 
     /// Records where the log ends. Dropping the writer does that too, but can't report a failure.

@@ -1,12 +1,13 @@
 //! Gets a store past sectors that the disk can't read, and destroys no record in doing so.
 //!
 //! A file with such a sector is replaced by a copy that has zeros in its place, which the store then
-//! mends or salvages like any other damage. The file itself is kept, since the error may yet pass.
+//! mends or salvages like any other damage. The file itself is kept, and the rescue is [undone](undo) if the error passes.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use quorate_files::Lock;
 use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::Damaged;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
@@ -15,6 +16,7 @@ use rustix::io::retry_on_intr;
 use crate::directory::FLAGGED;
 use crate::files::Files;
 use crate::name::{DRAFT, Name, RESERVE, spares};
+use crate::undo;
 
 const PAGE: usize = 4096;
 /// How often a page must fail before it is given up.
@@ -38,13 +40,13 @@ pub fn keep(files: &Files, name: &str) -> io::Result<()> {
     files.sync()
 }
 
-/// Replaces each of the store's files that has a bad sector.
+/// Replaces each of the store's files that has a bad sector. Takes and returns the format file, which stays locked.
 pub fn run(
     files: &Files,
-    format_file: &str,
+    (format_file, mut flag): (&str, Lock),
     bitmaps: Vec<String>,
     segments: &[Name],
-) -> io::Result<()> {
+) -> io::Result<Lock> {
     let segments = Vec::from_iter(segments.iter().map(Name::to_string));
     // The format file comes first, since it must take the flag before the newest segment changes.
     let names = [&[format_file.to_owned()], &bitmaps[..], &segments].concat();
@@ -53,6 +55,7 @@ pub fn run(
     for name in &names {
         surveyed.push((name, read(files, name)?.1));
     }
+    let mut is_first = true;
     for (name, bad) in surveyed.into_iter().filter(|(_, bad)| !bad.is_empty()) {
         let (bytes, still_bad) = read(files, name)?;
         if still_bad != bad {
@@ -60,21 +63,27 @@ pub fn run(
         }
         check_disk(files, &names)?;
         tracing::warn!(file = name, pages = bad.len(), "the store is damaged: it has bad sectors");
+        if std::mem::take(&mut is_first) {
+            undo::prepare(files, format_file, &names[1..])?;
+        }
         // Zeros in the newest segment could pass for a torn write. In a sealed one they fail a checksum,
         // and in the format file they are a raised flag.
         let is_newest = Some(name) == segments.last();
         if is_newest {
-            let flag = files.open(format_file)?;
             flag.write_all_at(FLAGGED, 0).and_then(|()| flag.sync_data())?;
         }
         let original = files.open(name)?;
-        replace(files, name, &bytes)?;
+        let copy = replace(files, name, &bytes)?;
+        if name == format_file {
+            flag = copy;
+        }
         // The newest segment has no summary, so it loses the whole commit that a bad page is in.
         if !is_newest && files.free_bytes()? < 2 * bytes.len() as u64 {
+            undo::abandon(files, &"the disk is full")?;
             trim(&original, &bad, bytes.len() as u64)?;
         }
     }
-    Ok(())
+    Ok(flag)
 }
 
 /// A bad sector fails every time. Errors that come and go are the path's, and every byte is in place.
@@ -130,14 +139,18 @@ fn check_disk(files: &Files, names: &[String]) -> io::Result<()> {
     Err(io::Error::other(Damaged::Unread(cause)))
 }
 
-fn replace(files: &Files, name: &str, bytes: &[u8]) -> io::Result<()> {
+fn replace(files: &Files, name: &str, bytes: &[u8]) -> io::Result<Lock> {
     // The copy may need their space. The open takes the reserve again.
     for room in &Vec::from_iter(spares().chain([RESERVE.into()])) {
         _ = files.remove(room);
     }
-    let draft = files.create(DRAFT)?;
+    // The files from before an earlier rescue may hold some too.
+    if files.free_bytes()? < 2 * bytes.len() as u64 {
+        undo::abandon(files, &"the disk is full")?;
+    }
+    let draft = Lock::take(files.create(DRAFT)?)?;
     draft.write_all_at(bytes, 0).and_then(|()| draft.sync_all())?;
     keep(files, name)?;
     files.rename(DRAFT, name)?;
-    files.sync()
+    files.sync().map(|()| draft)
 }

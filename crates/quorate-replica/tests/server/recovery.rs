@@ -128,6 +128,22 @@ fn a_file_damaged_at_rest_is_repaired_and_never_read_as_absent() {
 }
 
 #[test]
+fn damage_that_is_found_at_a_start_shows_in_the_metrics() {
+    let mut cluster = stopped_with_records();
+    let stored = files(&cluster.servers[0].config.data_dir);
+    let segment = stored.iter().find(|path| path.extension().is_some_and(|it| it == "log"));
+    fs::remove_file(segment.unwrap()).unwrap();
+    cluster.servers.iter_mut().for_each(Server::start);
+    for (server, expected) in cluster.servers.iter().zip([1, 0, 0, 0]) {
+        server.wait_until_ready();
+        assert_eq!(
+            ["damage_total", "recent_damage"].map(|it| server.metric(it)),
+            [Some(expected); 2]
+        );
+    }
+}
+
+#[test]
 fn a_file_damaged_in_service_is_repaired_in_process() {
     let mut cluster = stopped_with_records();
     cluster.servers.iter_mut().for_each(Server::start);

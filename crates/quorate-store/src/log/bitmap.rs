@@ -18,6 +18,7 @@ use super::state::State;
 use super::{Interrupted, Log, append, checksum};
 use crate::directory::Directory;
 use crate::name::{BITMAPS, Name};
+use crate::undo;
 
 /// Erasures that take less than this are not worth a file.
 const MIN_ERASURE_BYTES: u64 = 512;
@@ -96,6 +97,7 @@ pub(super) fn save(log: &Log) -> Result<(), Interrupted> {
     append(&mut bytes, &Bitmap::of_segments(segments.iter().map(|it| &**it)));
     let (length, checksum) = (bytes.len() as u64, checksum(state.directory.store, &bytes));
 
+    undo::unshare(files, file_name(is_second))?;
     let file = log.take_turn(|appender| appender.create(file_name(is_second), length))?;
     file.write_all_at(&bytes, 0)?;
     file.sync_all()?;

@@ -52,7 +52,7 @@ use self::appender::Appender;
 pub use self::state::State;
 use crate::background::{Background, Stopped};
 use crate::directory::Directory;
-use crate::{CommitError, Options};
+use crate::{CommitError, Options, undo};
 
 /// How long a commit that finds no space waits for compaction to make some.
 const MAX_WAIT_FOR_SPACE: Duration = Duration::from_secs(2);
@@ -100,6 +100,7 @@ pub struct Writer {
     _scrubber: Option<Background>,
     _rereader: Background,
     _presence: Background,
+    _undo_watcher: Option<Background>,
     /// Declared last, so that the threads end before the appender closes the log.
     log: Arc<Log>,
 }
@@ -115,7 +116,10 @@ pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<St
     let _rereader = unreadable::spawn_rereader(state.clone())?;
     let (reclaimer, dropper) = (reclaim::spawn(log.clone())?, dropper::spawn(log.clone())?);
     let _presence = presence::spawn(log.clone())?;
-    Ok((state, Writer { reclaimer, dropper, _scrubber, _rereader, _presence, log }))
+    let watched = state.clone();
+    let watch = || undo::spawn_watcher(directory.clone(), move || watched.space().is_full);
+    let _undo_watcher = undo::exists(&directory.files).then(watch).transpose()?;
+    Ok((state, Writer { reclaimer, dropper, _scrubber, _rereader, _presence, _undo_watcher, log }))
 }
 
 impl Writer {

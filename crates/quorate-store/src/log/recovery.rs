@@ -27,6 +27,7 @@ use super::summary::{Entry, Summary};
 use super::{log1, room};
 use crate::directory::Directory;
 use crate::name::{DRAFT, Name, spares};
+use crate::undo;
 
 /// Each loading thread holds one segment's summary in three forms, of up to 16 MB each, or rarely its frames.
 /// Beyond a few, a store gets a thread for so many keys, whose index takes ten times that.
@@ -260,6 +261,7 @@ fn read_newest(
         drop_bad_parts(directory, newest, &mut found)?;
     }
 
+    undo::unshare(&directory.files, &newest.name.to_string())?;
     // After a failed sync the kernel may hold the last frame as clean though the disk lacks it, and
     // another sync would do nothing. Writing it again makes sure.
     room::borrow(directory, found.last.len() as u64, || {
@@ -338,6 +340,9 @@ fn read_sealed(
     }
     if !ledger.confirms(segment.seal()) {
         lose(directory, segment, "it is cut short, or is another copy than the log went on from")?;
+    }
+    if sound.is_none() {
+        undo::unshare(&directory.files, &segment.name.to_string())?;
     }
     // If this fails, as on a full disk, the entries stay in memory and it is tried again later.
     if sound.is_none() && !segment.needs_old_summary() && segment.summarize(|| feed_end).is_ok() {

@@ -1,16 +1,18 @@
 //! Behaviour on a sound disk.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io, thread};
 
+use quorate_files::Lock;
 use quorate_protocol::map::{SlotSet, slot};
 use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_store::{CommitError, OpenError};
 
 use crate::author::{Author, NAMESPACE, finals, key};
-use crate::harness::{Model, eventually, follow, keys_of, listing, open, options, puts};
+use crate::harness::{Image, Model, eventually, follow, keys_of, listing, open, options, puts};
 
 #[test]
 fn a_commit_is_hidden_until_its_marker_is_written() {
@@ -54,6 +56,26 @@ fn only_one_opens_a_store() {
     assert!(matches!(quorate_store::open(&dir, options()), Err(OpenError::Locked(_))));
     drop(reader);
     open(dir.path());
+}
+
+/// Two machines that share a file system see each other's locks on files, and not those on directories.
+#[test]
+fn a_second_machine_does_not_open_a_store() {
+    let lock =
+        |dir: &Path| Lock::take(fs::File::open(dir.join(Image::of(dir).format_file())).unwrap());
+    let mut flagless = Image::fixture("log-3");
+    flagless.0.remove(&flagless.format_file().clone());
+    for image in [Image::default(), Image::fixture("log-1"), Image::fixture("log-3"), flagless] {
+        let dir = image.restore();
+        let store = open(dir.path());
+        assert!(lock(dir.path()).is_err());
+        drop(store);
+
+        let (_held, before) = (lock(dir.path()).unwrap(), Image::of(dir.path()));
+        assert!(matches!(quorate_store::open(&dir, options()), Err(OpenError::Locked(_))));
+        assert!(matches!(quorate_store::rescue(&dir, options()), Err(OpenError::Locked(_))));
+        assert!(Image::of(dir.path()).0 == before.0);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod old_damage;
 mod read_errors;
+mod undo;
 
 use std::fs;
 use std::path::Path;

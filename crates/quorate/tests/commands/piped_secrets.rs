@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use crate::harness::{Background, Dev, Ran, empty, eventually, finish, kill};
+use rustix::process::Signal;
+
+use crate::harness::{Background, Dev, Ran, command, empty, eventually, finish, kill, signal};
 
 fn piped(dev: &Dev, line: &str, secret: &str) -> Ran {
     finish(&mut dev.command(line), secret.as_bytes())
@@ -107,4 +109,26 @@ fn a_server_gets_its_key_from_a_command() {
         let formatted = finish(&mut command("format"), b"");
         assert_eq!(formatted.stderr.contains("formatted before"), is_repeated, "{formatted:?}");
     }
+}
+
+#[test]
+fn a_server_stops_while_the_command_of_its_key_hangs() {
+    let dir = tempfile::tempdir().unwrap();
+    // The command ends only with the test.
+    let config = r#"
+        key_command = ["sh", "-c", "touch asked; while [ -e asked ]; do sleep 0.1; done"]
+        map_file = "map"
+        data_dir = "data"
+        runtime_dir = "run"
+        listen = "127.0.0.1:0"
+    "#;
+    fs::write(dir.path().join("replica.toml"), config).unwrap();
+    let mut serve = command(dir.path(), "serve --config replica.toml");
+    let mut server = Background::start(&mut serve, &dir.path().join("log"));
+    eventually("it asks for its key", || dir.path().join("asked").exists());
+    signal(server.0.id(), Signal::TERM);
+    // If the test fails, this ends the command before the server is waited for.
+    let _dir = dir;
+    eventually("it ends", || server.0.try_wait().unwrap().is_some());
+    assert_eq!(server.0.wait().unwrap().code(), Some(0));
 }

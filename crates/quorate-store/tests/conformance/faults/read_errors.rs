@@ -15,7 +15,7 @@ use crate::harness::{Image, child_dir, eventually, open, options};
 use crate::strays::released_store;
 use crate::tops::erasing;
 
-const READS_FAIL: &str = "pread64,preadv2:error=EIO";
+pub const READS_FAIL: &str = "pread64,preadv2:error=EIO";
 
 fn first_segment(image: &Image) -> &PathBuf {
     image.data_files().next().unwrap().0
@@ -25,6 +25,29 @@ fn first_segment(image: &Image) -> &PathBuf {
 fn kept(dir: &Path) -> Vec<Vec<u8>> {
     let files = Image::of(dir).0.into_iter();
     files.filter(|(name, _)| name.extension().is_some_and(|e| e == "unread")).map(|f| f.1).collect()
+}
+
+/// The name under which a rescue keeps this file, until it is confirmed.
+pub fn undo_file(file: &Path) -> PathBuf {
+    match file.to_string_lossy().starts_with("format-") {
+        true => "format.undo".into(),
+        false => file.with_added_extension("undo"),
+    }
+}
+
+/// Has the child rescue a store whose `file` can't be read, and confirm that while the errors last.
+fn rescue_for_good(dir: &Path, file: &Path) {
+    for failing in [file.into(), undo_file(file)] {
+        assert!(matches!(inject(dir, [dir.join(failing)], READS_FAIL), (true, 1..)));
+    }
+}
+
+/// The child's part of that.
+fn rescue_or_confirm(dir: &Path) -> Result<(), OpenError> {
+    match dir.join("format.undo").exists() {
+        true => open(dir).writer.confirm_rescue().map(Ok).unwrap(),
+        false => quorate_store::rescue(dir, options()),
+    }
 }
 
 /// Runs `test` in a child, with a store in `well`. Reads of its first segment fail while the test has
@@ -130,11 +153,11 @@ fn the_file_of_a_discarded_record_is_kept() {
 #[ignore = "needs strace; tests/run runs it"]
 fn a_rescue_loses_only_the_bad_file_and_keeps_it() {
     if let Some(dir) = child_dir() {
-        return quorate_store::rescue(dir, options()).unwrap();
+        return rescue_or_confirm(&dir).unwrap();
     }
     let (image, model) = filled();
     let (dir, name) = (image.restore(), first_segment(&image));
-    assert!(matches!(inject(dir.path(), [dir.path().join(name)], READS_FAIL), (true, 1..)));
+    rescue_for_good(dir.path(), name);
     let store = open(dir.path());
     assert!(store.damaged);
     assert_eq!(kept(dir.path()), [image.0[name].clone()]);
@@ -163,11 +186,11 @@ fn a_rescue_changes_nothing_while_the_whole_disk_fails() {
 fn a_rescue_of_the_format_file_loses_no_record() {
     if let Some(dir) = child_dir() {
         // strace goes by the path, so it fails the read of the copy too.
-        return drop(quorate_store::rescue(dir, options()));
+        return drop(rescue_or_confirm(&dir));
     }
     let (image, model) = filled();
     let dir = image.restore();
-    inject(dir.path(), [dir.path().join(image.format_file())], READS_FAIL);
+    rescue_for_good(dir.path(), image.format_file());
     let store = open(dir.path());
     assert!(store.damaged);
     model.check(&store.reader);
@@ -184,24 +207,5 @@ fn a_rescue_changes_nothing_if_errors_come_and_go() {
         let (dir, fault) = (image.restore(), format!("pread64:error=EIO:when={errors}"));
         inject(dir.path(), [dir.path().join(first_segment(&image))], &fault);
         assert!(Image::of(dir.path()).0 == image.0, "{fault}");
-    }
-}
-
-#[test]
-#[ignore = "needs strace; tests/run runs it"]
-#[should_panic(expected = "a record stays lost")]
-fn known_issue_records_do_not_return_when_errors_pass_after_a_rescue() {
-    if let Some(dir) = child_dir() {
-        quorate_store::rescue(dir, options()).unwrap();
-        // The child runs under the same attribute, so this is how it passes. The parent judges the store.
-        panic!("a record stays lost");
-    }
-    let (image, model) = filled();
-    let (dir, name) = (image.restore(), first_segment(&image));
-    assert!(matches!(inject(dir.path(), [dir.path().join(name)], READS_FAIL), (true, 1..)));
-    assert_eq!(kept(dir.path()), [image.0[name].clone()]);
-    let store = open(dir.path());
-    for (key, record) in &model.records {
-        assert!(store.reader.write(key) == Ok(Some(record.signed())), "a record stays lost");
     }
 }

@@ -181,7 +181,7 @@ fn a_bitmap_that_the_disk_cannot_read_is_no_damage_until_it_is_rescued() {
         let opened = quorate_store::open(&dir, options());
         assert!(matches!(opened, Err(OpenError::Unread { .. })));
         if dir.join("rescue").exists() {
-            quorate_store::rescue(&dir, options()).unwrap();
+            rescue_for_good(&dir);
         }
         return;
     }
@@ -196,6 +196,12 @@ fn a_bitmap_that_the_disk_cannot_read_is_no_damage_until_it_is_rescued() {
         assert!(has_passed);
         assert_eq!(owns_up(&Image::of(dir.path()), &model), rescues);
     }
+}
+
+/// Rescues a store, and leaves it no way back once the errors have passed.
+fn rescue_for_good(dir: &Path) {
+    quorate_store::rescue(dir, options()).unwrap();
+    std::fs::remove_file(dir.join("format.undo")).unwrap();
 }
 
 /// A closed store whose 600 tops are all open, and its first segment.
@@ -221,7 +227,7 @@ fn an_open_top_that_the_disk_cannot_read_fails_the_open_until_it_is_rescued() {
         let opened = quorate_store::open(&dir, options()).map(|store| store.reader.open_tops());
         assert!(matches!(opened, Err(OpenError::Unread { .. })), "{opened:?}");
         if dir.join("rescue").exists() {
-            quorate_store::rescue(&dir, options()).unwrap();
+            rescue_for_good(&dir);
         }
         return;
     }

@@ -32,7 +32,7 @@ fn commit_of(changes: impl IntoIterator<Item = (Key, Change)>) -> Commit {
     Commit { updates: changes.into_iter().map(update).collect(), ..Commit::default() }
 }
 
-fn storing(writes: Vec<Held>, state: State) -> Commit {
+pub fn storing(writes: Vec<Held>, state: State) -> Commit {
     commit_of(writes.into_iter().map(|write| (*write.key(), Change::Top(Some(write), state))))
 }
 
@@ -41,7 +41,7 @@ pub fn erasing(keys: impl IntoIterator<Item = u64>) -> Commit {
 }
 
 /// Writes of 200 B at this second, which have no discard time.
-fn values(keys: impl IntoIterator<Item = u64>, second: u64) -> Vec<Held> {
+pub fn values(keys: impl IntoIterator<Item = u64>, second: u64) -> Vec<Held> {
     let author = Author::default();
     author.writes(keys.into_iter().map(|n| (n, author.header(second * SECOND, None), 200)))
 }
