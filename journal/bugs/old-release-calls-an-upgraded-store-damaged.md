@@ -24,6 +24,8 @@ I looked at every use of "empty" in the programs and the manual, and changed fiv
 | Have this release refuse a note that it can't decode, in place of a salvage | It helps no released program, and the pins now catch the cause |
 | Compare whole stores with a fixture | Salts are random, and compaction runs in the background. One segment with a fixed name has every part |
 
+The pin needed a bitmap made from any segments, and my first form of that held them while the file was synced. Compaction could then reuse none, which failed `what_a_reused_file_held_is_never_read_again` in 40 of 160 runs on a real disk, and in none on tmpfs.
+
 ## Cost
 
 There is no way back to 0.5.0 but a backup. 0.4.1 still misjudges a store that 0.5.0 wrote and no later release has opened, since neither can be changed. The manual says so.

@@ -15,7 +15,7 @@ The store locked only its directory. On NFS and FUSE such a lock is local to eac
 It also locks the format file, before it changes anything, and lists the directory again once it has the lock. A new store locks that file's draft, and a rescue locks the file's copy before it takes the name.
 A file of its own for the lock was rejected: it must be created on a full disk, and nothing would notice that it had been deleted, which the store does for its format file.
 
-The other locks of `quorate-files` are all on files that are open for writing, as NFS needs: the marker, the operator's, a rotation's, an export's and `update_public`'s. `Lock::is_held` takes an error for no lock, but only `quorate dev` asks it, and then takes the lock itself before it starts.
+The other locks of `quorate-files` are all on files that are open for writing, as NFS needs: the marker, the operator's, a rotation's, an export's and `update_public`'s. `Lock::is_held` takes an error for no lock, but only `quorate dev` asks it, which does not start where locks fail.
 
 ## Cost
 

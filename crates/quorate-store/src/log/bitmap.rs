@@ -95,6 +95,8 @@ pub(super) fn save(log: &Log) -> Result<(), Interrupted> {
     let segments = state.segments.read().order.clone();
     let mut bytes = Vec::new();
     append(&mut bytes, &Bitmap::of_segments(segments.iter().map(|it| &**it)));
+    // Compaction reuses no file that somebody still holds.
+    drop(segments);
     let (length, checksum) = (bytes.len() as u64, checksum(state.directory.store, &bytes));
 
     undo::unshare(files, file_name(is_second))?;
