@@ -134,9 +134,9 @@ pub enum Reason {
     /// A command was refused with Redis's message, for its arguments or for what its key holds.
     #[error("{0}")]
     Refused(String),
-    /// The transaction or snapshot has too many keys, or writes too much.
+    /// The transaction or snapshot has too many keys, or adds too much to them.
     #[error(
-        "a transaction may have {MAX_TRANSACTION_KEYS} keys, and write {MAX_TRANSACTION_BYTES} bytes"
+        "a transaction may have {MAX_TRANSACTION_KEYS} keys, and add {MAX_TRANSACTION_BYTES} bytes to them"
     )]
     TransactionTooLarge,
     /// The values of the transaction's keys have more than this many bytes, which is its caller's limit.

@@ -92,6 +92,10 @@ impl Batch {
             && !self.shortage.as_ref().is_some_and(|it| it.is_repeated)
     }
 
+    fn is_update(&self) -> bool {
+        self.items.iter().any(|item| !item.action.method().is_repeatable())
+    }
+
     /// Whether it may need the pages of a long list.
     pub(crate) fn is_for_lists(&self) -> bool {
         self.items.iter().any(|item| item.action.is_for_lists())
@@ -137,7 +141,7 @@ impl Batch {
             let (mut cutoffs, effort) = (before.clone(), Effort::default());
             // Only a new version tells a watcher that the key has been written.
             let mut is_written = false;
-            let mut has_refused = false;
+            let (mut has_refused, mut has_stored) = (false, false);
             replies.clear();
             room.clear();
             *sole_write = None;
@@ -187,6 +191,7 @@ impl Batch {
                     && (cell.size() > LIST_BYTES
                         || reply.is_lack_of_pages() && cell.pages.bytes() > LIST_BYTES);
                 replies.push(Ok(reply));
+                has_stored |= cell.is_written;
                 if std::mem::take(&mut cell.is_written) || *action == Action::Settle {
                     is_written = true;
                     let was_deleted = std::mem::take(&mut cell.was_deleted);
@@ -203,6 +208,12 @@ impl Batch {
                     *most = replies.len();
                     break;
                 }
+            }
+            if is_written && !has_stored && self.is_update() {
+                // An update would give the key a new version for a mere settle, so that starts again by itself.
+                replies.clear();
+                room.clear();
+                return false;
             }
             *annotation = cutoffs.encode();
             return is_written || self.must_write && !is_blind;

@@ -8,8 +8,11 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use quorate_client::{Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
+use quorate_client::{
+    Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason, Version,
+};
 use quorate_commands::{Effect, Gather, Pages, Value};
+use quorate_protocol::time::Micros;
 
 pub(crate) use self::carried::Mark;
 pub(crate) use self::packed::Packed;
@@ -46,6 +49,14 @@ pub(crate) enum Halt {
     Slow,
     /// A later command has ended it.
     Superseded,
+}
+
+/// The latest deadline of the `values` that a run has found alive, although its `time` was past that. They were read
+/// before the run. A transaction that writes judges the deadlines again under its locks, and so has none.
+pub(crate) fn outlived(values: &[Option<Value>], cells: &[Cell], time: Micros) -> Option<Micros> {
+    let is_judged_again = cells.len() > 1 && cells.iter().any(|cell| cell.is_written);
+    let deadlines = values.iter().flatten().filter_map(|value| value.deadline);
+    deadlines.filter(|deadline| *deadline <= time).max().filter(|_| !is_judged_again)
 }
 
 /// Whether a script would break its connection's order by using a key that it has not declared.
@@ -406,7 +417,9 @@ impl Transaction {
         let limits = (fits, &(|bytes| effort.allows(bytes)) as Allows);
         let mut outcome =
             self.evaluate(&mut cells, limits, |_, _| unreachable!("it has no script"));
-        if cells.iter().any(|cell| cell.doubted_deadline.is_some()) {
+        if cells.iter().any(|cell| cell.doubted_deadline.is_some())
+            || times.is_some_and(|times| outlived(contents, &cells, times.later).is_some())
+        {
             outcome = Err(Halt::Slow);
         }
         if let Ok(Ok(reply)) = &mut outcome {
@@ -439,6 +452,8 @@ impl Transaction {
     ) -> Result<Result<Reply, String>, Halt> {
         // Each reply may keep a copy of a value alive, so the first that does not fit ends the run.
         let (mut replies, mut bytes, mut growth) = (Vec::new(), 0, 0);
+        // What one request removes must make no room for another. If none of it counts, each is within its own limit.
+        let most_growth = if self.is_combined() { MAX_TRANSACTION_BYTES } else { MAX_GROWTH };
         for command in &self.commands {
             let reply = match command {
                 Command::Data(places, effect) => {
@@ -450,12 +465,17 @@ impl Transaction {
                     growth += effect.written_size(cells, places).saturating_sub(before);
                     reply
                 }
-                Command::Script(eval) => script(eval, cells).ok_or(Halt::NoRoom)?,
+                Command::Script(eval) => {
+                    let before = self.size_of_keys(eval, cells);
+                    let reply = script(eval, cells).ok_or(Halt::NoRoom)?;
+                    growth += self.size_of_keys(eval, cells).saturating_sub(before);
+                    reply
+                }
                 Command::Answered(reply) => reply.clone(),
             };
             bytes += size_of::<Reply>() + reply.size();
-            if growth > MAX_GROWTH {
-                return Ok(Err(format!("a transaction may write {MAX_TRANSACTION_BYTES} bytes")));
+            if growth > most_growth {
+                return Ok(Err(Reason::TransactionTooLarge.to_string()));
             }
             replies.push(fits(bytes).then_some(reply).ok_or(Halt::NoRoom)?);
         }
@@ -470,6 +490,12 @@ impl Transaction {
             )),
             false => Ok(self.reply_from(replies.into_iter())),
         })
+    }
+
+    /// The size of the keys that a script declares, if it shares the transaction and so can use no others.
+    fn size_of_keys(&self, eval: &Eval, cells: &[Cell]) -> usize {
+        let keys = eval.keys().iter().filter(|_| self.is_combined());
+        keys.map(|key| cells[self.places[key]].size()).sum()
     }
 
     /// Whether it may write the keys that have these annotations.

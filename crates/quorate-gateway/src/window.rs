@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use quorate_client::{MAX_TRANSACTION_BYTES, MAX_VALUE};
+use quorate_client::MAX_VALUE;
 
 use crate::action::Method;
 
@@ -51,7 +51,7 @@ const WAVE_LOADS: (usize, usize) = (2 * load(Method::Get), load(Method::Update))
 /// How many commands a wave may have however busy the cluster is.
 const ASSURED_MEMBERS: usize = 8;
 /// How many commands a wave that writes may have however small its connection's width is, and how many bytes.
-const FIRST_WAVE: (usize, usize) = (768, MAX_TRANSACTION_BYTES);
+const FIRST_WAVE: (usize, usize) = (768, 256 << 10);
 /// How many of each it may have for each operation of that width.
 const WAVE_A_WIDTH: (usize, usize) = (2, 1 << 10);
 

@@ -24,8 +24,8 @@ use super::plan::{Changed, Plan, Records};
 use super::turns::{Crowd, MOST_TAKEN, Wait};
 use super::{Record, check_head, lock, slots};
 use crate::{
-    Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason, Running,
-    Times, Transaction,
+    Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, Reason, Running, Times,
+    Transaction,
 };
 
 /// The most bytes of pages that one call reads.
@@ -49,7 +49,6 @@ struct Shared {
     /// Until then it makes spills that could wait.
     slack_until: AtomicU64,
     is_divisible: AtomicBool,
-    replaces_update: AtomicBool,
     pages: Pages,
     /// The keys whose heads may have named those.
     holders: Mutex<BTreeSet<Vec<u8>>>,
@@ -88,7 +87,7 @@ impl Pager {
     /// A call that ends by the client's timeout.
     pub fn new(client: &Client) -> Self {
         let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
-        let (pages, (is_divisible, replaces_update, holders, held, plan, seat, refusal)) =
+        let (pages, (is_divisible, holders, held, plan, seat, refusal)) =
             (Pages::new(MAX_READ), Default::default());
         let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
         Self(
@@ -97,7 +96,6 @@ impl Pager {
                 deadline,
                 slack_until,
                 is_divisible,
-                replaces_update,
                 pages,
                 holders,
                 held,
@@ -110,16 +108,10 @@ impl Pager {
     }
 
     /// The same, for a caller that tries less after a refusal if it `is_divisible`. It then hears of that at once.
-    /// Its transaction serves many commands, and may write as much as one of those could.
     #[must_use]
     pub fn divisible(self, is_divisible: bool) -> Self {
         self.0.is_divisible.store(is_divisible, Relaxed);
         self
-    }
-
-    /// Lets its transaction write a whole value, as the update that it replaces could.
-    pub fn replace_update(&self) {
-        self.0.replaces_update.store(true, Relaxed);
     }
 
     /// What the call's cells must be given.
@@ -372,10 +364,9 @@ impl Pager {
             names.clone().filter(|_| !is_sweep && keys.len() < MAX_TRANSACTION_KEYS / 2),
         );
         self.arrive(names);
-        let Shared { client, replaces_update, is_divisible, .. } = &*self.0;
+        let Shared { client, is_divisible, .. } = &*self.0;
         let is_divisible = is_divisible.load(Relaxed);
-        let spawner = (client.transactor(bytes).needing(consent).divisible(is_divisible))
-            .writing_at_most((replaces_update.load(Relaxed) || is_divisible).then_some(MAX_VALUE));
+        let spawner = client.transactor(bytes).needing(consent).divisible(is_divisible);
         let (mut deadline, mut is_ready) = (self.next_deadline(), !self.has_put_off());
         Running::revocable(spawner.try_transactions(deadline, &keys.clone(), async move |tries| {
             let call = Rc::new(Call { pager: self, keys, function: function.into(), withdraws });

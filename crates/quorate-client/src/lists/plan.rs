@@ -11,11 +11,11 @@ use quorate_protocol::time::Now;
 use super::turns::{Intention, MOST_TAKEN, Turn, Wait};
 use super::{Record, hidden, lock};
 use crate::collections::reason_of;
-use crate::{Client, Content, Kind, MAX_TRANSACTION_BYTES, Reason};
+use crate::{Client, Content, Kind, Reason};
 
 /// A run that writes more than this can't leave its spills to another call. A crowd's head grows by about two
 /// attempts between its planned spills, and runs that find it full are wasted.
-const URGENT: usize = MAX_TRANSACTION_BYTES / 4 * 3;
+const URGENT: usize = 192 << 10;
 /// The most bytes of pages that one transaction writes.
 const MAX_SPILLED: usize = 32 << 20;
 /// How many keys may share pages. A further copy gets its own.

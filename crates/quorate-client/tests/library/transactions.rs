@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use quorate_client::protocol::credential::Role;
 use quorate_client::{
-    Change, Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_BYTES, Reason, Transaction,
+    Change, Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_BYTES, MAX_VALUE, Reason,
+    Transaction,
 };
 
 use crate::support::TestCluster;
@@ -143,11 +144,8 @@ async fn mistakes_are_refused_and_write_nothing() -> Result<(), Error> {
     let read_only = Declared { may_write: false, ..writable("b") };
     let many = Vec::from_iter((0..8193).map(|n| writable(&n.to_string())));
     for (keys, length, reason) in [
-        (
-            vec![writable("a"), writable("b")],
-            MAX_TRANSACTION_BYTES / 2 + 1,
-            Reason::TransactionTooLarge,
-        ),
+        (many[..5].into(), MAX_TRANSACTION_BYTES / 5 + 1, Reason::TransactionTooLarge),
+        (many[..2].into(), MAX_VALUE + 1, Reason::ValueTooLong(MAX_VALUE + 1)),
         (many.clone(), 1, Reason::TransactionTooLarge),
         (vec![writable("a"), writable("a")], 1, Reason::Undeclared),
         (vec![writable("a"), read_only], 1, Reason::Undeclared),
@@ -171,4 +169,23 @@ async fn mistakes_are_refused_and_write_nothing() -> Result<(), Error> {
     assert_eq!(cluster.client().get("8192").await?, Some(vec![0; 32]));
     assert!(!client.resolve("00".repeat(23).parse().unwrap()).await?);
     Ok(())
+}
+
+/// Each intent holds two values that have nothing in common, the longest name, and as many premises as it can list.
+#[tokio::test]
+async fn a_transaction_replaces_the_longest_values_however_many_they_are() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client().with_timeout(std::time::Duration::from_secs(120));
+    let names = Vec::from_iter((0..6).map(|key| key.to_string().repeat(1024)));
+    let read = |key: usize| Declared { may_write: false, ..writable(&key.to_string()) };
+    let keys = Vec::from_iter(names.iter().map(|name| writable(name)).chain((0..32).map(read)));
+    for name in &names {
+        client.put(name, vec![0; MAX_VALUE]).await.unwrap();
+    }
+    for (byte, length) in [(1, MAX_VALUE), (2, MAX_VALUE - 1)] {
+        let new = Some(Content::string(vec![byte; length]));
+        let replace = move |all: &mut [Option<Content>]| all[..6].fill(new.clone());
+        client.transact_declared(keys.clone(), replace).await.unwrap().unwrap();
+        assert!(client.get(&names[5]).await.unwrap() == Some(vec![byte; length]));
+    }
 }

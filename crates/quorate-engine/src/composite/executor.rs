@@ -24,7 +24,7 @@ use super::calls::{self, Calls, Decide, Decider, Ended, Slot};
 use super::column::Column;
 use super::consent::Consent;
 use super::read;
-use super::transaction::{MAX_TRANSACTION_BYTES, Transactions};
+use super::transaction::Transactions;
 use super::write::Writer;
 use crate::client::{Cause, Decision, Host, Operation, Output, Success, Token, Turn};
 use crate::envelope::Space;
@@ -89,8 +89,6 @@ pub(super) struct Terms {
     pub(super) max_held: usize,
     /// How many bytes each key is likely to hold, if the caller knows.
     pub(super) expected: Option<usize>,
-    /// The most bytes of values that they may write.
-    pub(super) max_written: usize,
     /// Whether they pass those that wait.
     pub(super) has_priority: bool,
     /// Whether the caller has merged its commands into them, and tries fewer after a refusal.
@@ -105,7 +103,6 @@ impl Default for Terms {
         Self {
             max_held: usize::MAX,
             expected: None,
-            max_written: MAX_TRANSACTION_BYTES,
             has_priority: false,
             is_divisible: false,
             wants_certificates: true,
@@ -150,13 +147,6 @@ impl Spawner {
     #[must_use]
     pub fn certified(self, are_wanted: bool) -> Self {
         Self { terms: Terms { wants_certificates: are_wanted, ..self.terms }, ..self }
-    }
-
-    /// The same, whose declared transactions may write so many `bytes`, in place of the usual limit.
-    #[must_use]
-    pub fn writing_at_most(self, bytes: Option<usize>) -> Self {
-        let max_written = bytes.unwrap_or(MAX_TRANSACTION_BYTES);
-        Self { terms: Terms { max_written, ..self.terms }, ..self }
     }
 
     /// The same, whose declared transactions write only with `consent`, if that is given.

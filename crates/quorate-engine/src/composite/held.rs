@@ -87,6 +87,16 @@ impl Held {
         self.check()
     }
 
+    /// Counts the `bytes` that a function adds to the values, if the client's total has room for them.
+    pub(super) fn grow(&self, bytes: usize) -> Result<(), Error> {
+        if bytes > 0 && self.is_crowded(bytes) {
+            return Err(Cause::Overloaded.into());
+        }
+        self.count.total.fetch_add(bytes, Relaxed);
+        self.count.bytes.fetch_add(bytes, Relaxed);
+        Ok(())
+    }
+
     /// Forgets all that it has counted.
     pub(super) fn clear(&mut self) {
         *self = Self::new(self.limit, &self.count.total);
@@ -133,12 +143,16 @@ impl Held {
         Ok(kept.into_iter().map(|(_, output)| output).collect())
     }
 
+    /// Whether the client's total would be too large if this counted so many `more` bytes.
+    fn is_crowded(&self, more: usize) -> bool {
+        let shared = if self.count.live() + more > MAX_VALUE { MAX_TOTAL / 2 } else { MAX_TOTAL };
+        self.has_limit() && self.count.total.load(Relaxed) + more > shared
+    }
+
     fn check(&self) -> Result<(), Error> {
-        let own = self.count.live();
-        let shared = if own > MAX_VALUE { MAX_TOTAL / 2 } else { MAX_TOTAL };
-        if own > self.limit {
+        if self.count.live() > self.limit {
             Err(Error::NotApplied(Reason::KeysTooLarge(self.limit)))
-        } else if self.has_limit() && self.count.total.load(Relaxed) > shared {
+        } else if self.is_crowded(0) {
             Err(Cause::Overloaded.into())
         } else {
             Ok(())
@@ -158,6 +172,16 @@ fn counts_share_a_total_of_which_large_ones_leave_half() {
     let [large, small] = [32, 1].map(|values| Vec::from_iter((0..999).map_while(|_| hold(values))));
     assert_eq!((large.len(), small.len()), (4, 128));
     drop((large, small));
+    assert_eq!(total.load(Relaxed), 0);
+}
+
+#[test]
+fn what_functions_add_counts_toward_the_total() {
+    let total = Total::default();
+    let held = Held::new(32 << 20, &total);
+    assert_eq!((0..999).take_while(|_| held.grow(4 << 20).is_ok()).count(), 32);
+    assert!(held.grow(0).is_ok());
+    drop(held);
     assert_eq!(total.load(Relaxed), 0);
 }
 

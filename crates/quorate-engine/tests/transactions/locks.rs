@@ -6,7 +6,7 @@ use quorate_engine::envelope::{Content, Space};
 use quorate_engine::error::ErrorKind;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::world::{Ask, Fate, World, declare, id};
+use crate::world::{Ask, Fate, World, declare, id, names};
 
 /// It is longer than a call's timeout.
 const LONG_PATIENCE: Micros = 5 * SECOND;
@@ -84,6 +84,49 @@ fn a_wrong_clock_fails_only_the_members_that_meet_a_deadline() {
         ["hot", "hot lease", "hot a"].map(|keys| world.set(&client, keys, (2, None)));
     assert_eq!(world.wait(timed).unwrap_err().kind(), ErrorKind::Clock);
     world.wait(plain).unwrap();
+}
+
+/// The intent names the deadline of another key, or the one that stands for too many premises.
+#[test]
+fn a_wrong_clock_fails_no_get_that_meets_an_intent_on_a_key_with_no_deadline() {
+    let many = Vec::from_iter((0..100).map(|key| format!("k{key}"))).join(" ");
+    for others in ["lease", &many] {
+        let mut world = World::new();
+        let (writer, reader) = (world.client(true, PATIENCE), world.client(false, PATIENCE));
+        world.wait(world.set(&writer, "lease", (1, Some(Micros::MAX)))).unwrap();
+        world.pass(SECOND);
+        world.hold(|_, ask| ask == Ask::Commit);
+        let mut keys = declare(&format!("a {others}"));
+        keys[2..].iter_mut().for_each(|key| key.may_write = false);
+        let set = |all: &mut [Option<Content>]| all[0] = Some(Content::string(vec![1]));
+        let _call = writer.transact_declared(world.deadline(), keys, set);
+        world.pass(20 * MILLISECOND);
+        assert!(world.is_locked("a"));
+        world.is_skewed = true;
+        let get = reader.snapshot(world.deadline(), names("a"));
+        world.pass(20 * MILLISECOND);
+        world.heal();
+        assert!(world.wait(get).unwrap()[0].content.is_some());
+    }
+}
+
+/// A listing reads every record, and a receipt has a deadline.
+#[test]
+fn a_wrong_clock_fails_no_read_of_a_receipt() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.hold(|_, ask| ask == Ask::Commit);
+    drop(world.set(&client, "a b", (1, None)));
+    world.pass(20 * MILLISECOND);
+    world.crash();
+    let client = world.client(true, PATIENCE);
+    world.pass(80 * SECOND);
+    world.wait(client.sweep(world.deadline())).unwrap();
+    world.is_skewed = true;
+    let ids = Vec::from_iter(world.registers.tops().map(|(id, _)| id));
+    let reads = world.wait(client.read_changes(world.deadline(), ids)).unwrap();
+    let spaces = Vec::from_iter(reads.into_iter().map(|it| it.1.unwrap().1.name.unwrap().0));
+    assert!(spaces.contains(&Space::Receipt));
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod reads;
 mod registers;
 mod rivals;
 mod rounds;
+mod traces;
 mod upgrade;
 mod waves;
 mod world;

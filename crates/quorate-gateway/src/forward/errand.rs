@@ -86,6 +86,15 @@ impl Errand {
         self,
         homes: &Arc<Homes>,
     ) -> Result<BoxFuture<'static, Result<Found, Self>>, Self> {
+        self.dispatch(homes, true)
+    }
+
+    /// The same, but it is [read](Self::read) only on its first try.
+    fn dispatch(
+        self,
+        homes: &Arc<Homes>,
+        is_first_try: bool,
+    ) -> Result<BoxFuture<'static, Result<Found, Self>>, Self> {
         let latest = transact::latest(self.deadline);
         match (
             self.route(homes).and_then(|route| self.set_out(homes, route, latest)),
@@ -94,7 +103,9 @@ impl Errand {
             (Some(trip), _) => Ok(self.follow(homes.clone(), trip, latest).boxed()),
             (None, Operation::Call(Call::Transact(it), _)) if it.may_update() => Err(self),
             (None, Operation::Call(Call::Transact(it), _))
-                if !it.locks() && (it.is_merged || !it.may_write() && homes.may_lock()) =>
+                if is_first_try
+                    && !it.locks()
+                    && (it.is_merged || !it.may_write() && homes.may_lock()) =>
             {
                 Ok(self.read(homes.clone()).boxed())
             }
@@ -122,7 +133,8 @@ impl Errand {
             }
             found => return Ok(found),
         }
-        self.send(&homes)?.await
+        // A script that has declared no key has none to lock, so its snapshot locks those that it finds.
+        self.dispatch(&homes, false)?.await
     }
 
     /// Runs a transaction here, and recalls it if it waits for a key that has turned out to have a home. The

@@ -149,6 +149,13 @@ impl<S: Store> Lanes<S> {
             return self.resume_reads(first, true);
         }
         let applied = batch.map(|batch| batch.conclude(account));
+        if (method, &self.steps.on_key(first).action) == (Method::Update, &Action::Settle)
+            && applied.as_ref().is_some_and(|replies| replies.is_empty())
+        {
+            // The writes that rode on it have stored nothing.
+            self.steps.on_key_mut(first).writes_alone = true;
+            return self.steps.resume(first);
+        }
         if let Some(unsettled) = &self.unsettled
             && method != Method::Get
             && applied.iter().flatten().any(Result::is_ok)

@@ -200,7 +200,6 @@ async fn commit(
             {
                 return Ok(Some(ran));
             }
-            pager.replace_update();
         }
         _ => {}
     }

@@ -20,7 +20,7 @@ use crate::outcome::Failure;
 use crate::resources::Resources;
 use crate::resp::{self, Reply};
 use crate::scripts::Eval;
-use crate::transaction::{Halt, Mark, Transaction};
+use crate::transaction::{Halt, Mark, Transaction, outlived};
 
 /// The most keys that a script may use, if any is undeclared.
 const MAX_KEYS: usize = 1024;
@@ -108,10 +108,9 @@ impl Scope {
             is_combined: self.transaction.is_combined(),
             times,
             resources: &self.resources,
-            values,
             histories,
+            script_time: None,
             script_times: BTreeMap::new(),
-            outlived: None,
             lacks_pages: false,
             guesses: 0,
             room: limits.memory,
@@ -130,8 +129,9 @@ impl Scope {
         let has_missed = cells.len() > self.keys.len();
         let doubted = cells.iter().filter_map(|cell| cell.doubted_deadline).max();
         let told = times.filter(|_| run.times != times);
-        // A transaction that writes judges the deadlines again under its locks.
-        let is_judged_again = cells.len() > 1 && cells.iter().any(|cell| cell.is_written);
+        // A command that reads one key's lifetime tells the time too.
+        let time = run.script_time.or(times.filter(|_| cells.len() > 1).map(|it| it.later));
+        let outlived = time.and_then(|time| outlived(values, &cells, time));
         match (run.ending.take(), reply) {
             (Some(ending @ (Ran::NeedsTime | Ran::TooEarly(_))), _) => ending,
             _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told),
@@ -139,7 +139,7 @@ impl Scope {
             (_, Err(Halt::NoRoom)) if !has_missed => Ran::Stopped(Stop::Memory),
             (_, Err(Halt::Slow)) if !has_missed => Ran::Stopped(Stop::Time),
             (_, Ok(Err(cause))) if !has_missed => Ran::at_fault(&cause),
-            _ if let Some(deadline) = run.outlived.filter(|_| !has_missed && !is_judged_again) => {
+            _ if let Some(deadline) = outlived.filter(|_| !has_missed) => {
                 Ran::InDoubt(deadline, None)
             }
             (_, Ok(Ok(reply))) if !has_missed => {
@@ -194,12 +194,11 @@ struct Run<'a> {
     /// Those of the current script.
     times: Option<Times>,
     resources: &'a Resources,
-    values: &'a [Option<Value>],
     histories: &'a [History],
     /// See [`Written::script_time`].
     script_times: BTreeMap<usize, Micros>,
-    /// The latest deadline of a key that a script has found alive, although the time that it read was past that.
-    outlived: Option<Micros>,
+    /// The last time that a script has read.
+    script_time: Option<Micros>,
     /// Whether a command has lacked the pages of a list. The run then goes on only to find more of them.
     lacks_pages: bool,
     guesses: usize,
@@ -233,11 +232,9 @@ impl Run<'_> {
 
     /// Notes that a script has read this time, and moves on to the next.
     fn note_time(&mut self, time: Micros, touched: &BTreeMap<usize, bool>) {
-        for (&place, &may_write) in touched {
-            let deadline = self.values.get(place).and_then(|value| value.as_ref()?.deadline);
-            self.outlived = self.outlived.max(deadline.filter(|deadline| *deadline <= time));
-            self.script_times.extend(may_write.then_some((place, time)));
-        }
+        let written = touched.iter().filter(|(_, may_write)| **may_write);
+        self.script_times.extend(written.map(|(&place, _)| (place, time)));
+        self.script_time = Some(time);
         self.times = self.times.map(|times| Times { later: time + 1, ..times });
     }
 

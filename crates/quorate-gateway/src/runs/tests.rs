@@ -14,7 +14,9 @@ use super::threads::Job;
 use super::time::Aim;
 use crate::budget::{Account, Budget};
 use crate::clients::tests::of_silent_servers;
-use crate::limits::SHARED_BYTES;
+use crate::judge::{Caller, Judge};
+use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
+use crate::order::Arrivals;
 use crate::reading::Reading;
 use crate::resources::Resources;
 use crate::resp::Reply;
@@ -68,6 +70,8 @@ async fn a_script_finds_no_key_alive_whose_deadline_is_before_its_time() {
     for (source, deadline, counts) in [
         ("redis.call('time') return redis.call('incr', KEYS[1])", now, false),
         ("redis.call('get', KEYS[1]) return redis.call('time')", now, false),
+        // Another command of its transaction may read the key.
+        ("return redis.call('time')", now, false),
         ("redis.call('time') return redis.call('incr', KEYS[1])", now + 3600 * SECOND, true),
         ("return redis.call('incr', KEYS[1])", now, true),
     ] {
@@ -79,6 +83,39 @@ async fn a_script_finds_no_key_alive_whose_deadline_is_before_its_time() {
             Ran::InDoubt(doubted, None) => assert_eq!((doubted, counts), (deadline, false)),
             ran => assert!(counts && matches!(ran, Ran::Done(..)), "{source}"),
         }
+    }
+}
+
+/// The lifetime that one key has left tells the time, and the other was alive when it was read.
+#[tokio::test]
+async fn a_get_behind_a_lifetime_finds_no_key_alive_whose_deadline_is_before_that_time() {
+    let now = Now::read().wall;
+    let clock = Reading { times: Times { earlier: now, later: now }, at: Instant::now() };
+    let value =
+        |deadline| Some(Content { deadline: Some(deadline), ..Content::string("1".into()) });
+    for (deadline, counts) in [(now, false), (now + 3600 * SECOND, true)] {
+        let values = vec![value(now + 3600 * SECOND), value(deadline)];
+        let histories = vec![History { written_at: None, script_time: None }; 2];
+        let shown = || Shown { values: values.clone(), histories: histories.clone() };
+        let source = "return {redis.call('pttl', KEYS[1]), redis.call('get', KEYS[2])}";
+        let mut runner = runner(&[source, "2", "a", "b"], Some(clock));
+        let ran = poll_fn(|context| runner.poll(context, shown())).await;
+        assert_eq!(matches!(ran, Ran::Done(..)), counts);
+
+        let mut wave = Transaction::for_merging(false, usize::MAX);
+        for words in [["pttl", "a"], ["get", "b"]] {
+            let words = words.map(Into::into);
+            let command = quorate_commands::parse(&words, 0).unwrap();
+            wave.add(&command.keys, command.effect);
+        }
+        let arrivals = Arrivals::new(DEFAULT_TIMEOUT, || Now::read().wall, || u64::MAX).unwrap();
+        let (sender, due) = (arrivals.sender(1, &Default::default()), Instant::now());
+        let received = sender.receive(due);
+        wave.order = Some((Judge::Own(Caller { sender, due }), received));
+        wave.set_time(clock);
+        let marks = (&mut [false; 2][..], &Default::default());
+        let ran = wave.run(&mut values.clone(), &mut [Vec::new(), Vec::new()], marks, |_| true);
+        assert_eq!(ran.is_ok(), counts);
     }
 }
 

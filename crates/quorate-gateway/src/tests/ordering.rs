@@ -24,6 +24,15 @@ async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
 }
 
 #[apply(both_modes)]
+async fn a_settle_is_no_update_if_the_writes_behind_it_store_nothing() {
+    let gateway = Gateway::new();
+    assert_eq!(gateway.connect().ask("SETTLE k|SETNX k 1").await, "$-1|:1|");
+    assert_eq!(gateway.started(), ["update"]);
+    assert_eq!(gateway.connect().ask("SETTLE k|SETNX k 2|GET k").await, "$1|1|:0|$1|1|");
+    assert_eq!(gateway.started(), ["update", "settle", "update"]);
+}
+
+#[apply(both_modes)]
 async fn settling_and_erasing_never_ride_on_a_weaker_operation() {
     let gateway = Gateway::new();
     let replies = gateway.connect().ask("GET k|SETTLE k|INCR k|SETTLE k|DEL k|ERASE k|GET k").await;

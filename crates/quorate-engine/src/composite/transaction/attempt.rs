@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use self::functions::Shortages;
 use self::keys::{Key, Keys, Terms, Turns};
 use super::groups::{self, Need};
-use super::reading::Clock;
+use super::reading::{Clock, wait_out};
 use super::recovery::{clean_up, in_background};
 use super::scheduler::{Member, Retries, Seniority};
 use super::status::{self, Choice};
@@ -122,6 +122,8 @@ struct Deadlines {
 pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let mut owner = Owner::new(&handle, members);
     let result = owner.attempt().await;
+    let is_read = owner.writers().next().is_none();
+    let (awaited, then) = (owner.deadlines.awaited, (owner.deadlines.earlier, owner.began));
     owner.report(&result);
     let (retries, cleanup) = (std::mem::take(&mut owner.retries), owner.cleanup.take());
     let needs =
@@ -142,8 +144,13 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let mut clean_up = pin!(maybe_done(async {
         if let Some(cleanup) = cleanup {
             let (listed, background) = ((cleanup.id().record, keys), in_background(&handle));
-            _ = status::while_listed(&handle, listed, pin!(clean_up(&background, cleanup, heirs)))
-                .await;
+            // The intents of mere reads only delete the values that they took for expired.
+            let is_moot = async || match awaited.filter(|_| is_read) {
+                Some(awaited) => wait_out(&background, awaited, then).await.is_ok(),
+                None => is_read,
+            };
+            let clean_up = pin!(clean_up(&background, cleanup, heirs, is_moot));
+            _ = status::while_listed(&handle, listed, clean_up).await;
         }
     }));
     // Beside rivals the next attempt waits for the tidying. It must prepare all of its keys at one ballot, or they

@@ -70,8 +70,8 @@ use quorate_protocol::time::{MILLISECOND, Micros};
 
 /// The most keys of a transaction or a snapshot. Its entry lists them all, in one record.
 pub const MAX_TRANSACTION_KEYS: usize = 8192;
-/// The most bytes of values that a transaction writes.
-pub const MAX_TRANSACTION_BYTES: usize = 256 << 10;
+/// The most by which a transaction may lengthen its keys' values together. What it removes counts against that.
+pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 /// The product's [`Setup::patience`](super::Setup::patience).
 pub const PATIENCE: Micros = 250 * MILLISECOND;
 

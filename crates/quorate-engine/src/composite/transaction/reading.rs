@@ -24,7 +24,7 @@ use crate::composite::column::read_all;
 use crate::composite::executor::{Handle, all};
 use crate::composite::held::Held;
 use crate::envelope::Space;
-use crate::error::{Error, Reason};
+use crate::error::{Error, ErrorKind, Reason};
 use crate::transactions::plaintext::{Plaintext, Unlocked};
 use crate::transactions::reads::{ReadStep, Reader};
 use crate::transactions::seen::{Seen, Source};
@@ -75,6 +75,22 @@ impl Clock {
         match advanced.filter(|it| it.is_before(deadline) || it.has_passed_for_all(deadline)) {
             Some(times) => Ok(times),
             None => self.read(handle, key, now).await,
+        }
+    }
+}
+
+/// Waits until the earlier time of a key's group has reached `awaited`. It was `earlier` at the moment `then`.
+pub(super) async fn wait_out(
+    handle: &Handle,
+    (awaited, key): (Micros, Id),
+    (earlier, then): (Micros, Now),
+) -> Result<(), Error> {
+    let mut earlier = earlier + (handle.now().steady - then.steady);
+    loop {
+        handle.pause(awaited.saturating_sub(earlier)).await?;
+        earlier = Clock::default().read(handle, key, handle.now()).await?.earlier;
+        if earlier >= awaited {
+            return Ok(());
         }
     }
 }
@@ -246,6 +262,11 @@ async fn glance(
                 (version, None)
             }
         };
+        if name.as_ref().is_some_and(|(space, _)| *space != Space::User) {
+            // A hidden record's deadline only tells the replicas when to drop it.
+            let seen = Seen { key, is_live: version.content.is_some(), version, watermark, source };
+            return Ok((Glance::Found(name, seen), reader.into_assumed()));
+        }
         let times = match (version.deadline(), judged) {
             (Some(deadline), None) => clock.against(handle, key, deadline).await?,
             _ => judged.unwrap_or(UNKNOWN_TIMES),
@@ -322,9 +343,13 @@ async fn pass<'a>(
     };
     let deadline = intent.old.deadline().into_iter().chain(intent.premises.deadline).min();
     Ok(match (judge(UNKNOWN_TIMES), deadline) {
-        (ReadStep::Wait, Some(deadline)) => {
-            let times = clock.against(handle, key, deadline).await?;
-            (judge(times), Some(times))
+        (ReadStep::Wait, Some(deadline @ 1..)) => {
+            match clock.against(handle, key, deadline).await {
+                Ok(times) => (judge(times), Some(times)),
+                // The deadline may be another key's, and the attempt's decision needs no clock.
+                Err(error) if error.kind() == ErrorKind::Clock => (ReadStep::Wait, None),
+                Err(error) => return Err(error),
+            }
         }
         (step, _) => (step, None),
     })

@@ -147,11 +147,13 @@ async fn unlock(
 /// Runs a cleanup. The entry's removal is left to the client's next write of the record.
 ///
 /// A committed intent needs no tidying if its key's [heir](super::scheduler::Scheduler::heir) soon replaces it.
-/// The `heirs` are in order.
+/// The `heirs` are in order. An abort needs no receipt if it `is_moot`: nobody has the attempt's id, and an intent
+/// that a restore brings back means the same whether or not it has committed.
 pub(super) async fn clean_up(
     handle: &Handle,
     mut cleanup: Cleanup,
     mut heirs: Vec<(Id, oneshot::Receiver<()>)>,
+    is_moot: impl AsyncFn() -> bool,
 ) -> Result<(), Error> {
     let id @ AttemptId { record, serial, .. } = cleanup.id();
     while handle.now().steady < handle.deadline {
@@ -176,6 +178,7 @@ pub(super) async fn clean_up(
                     }
                 }
             }
+            CleanupStep::SaveReceipt if Box::pin(is_moot()).await => cleanup.saved_receipt(),
             CleanupStep::SaveReceipt => {
                 let [key, _] = receipt_keys(handle, id);
                 Box::pin(save_at(handle, key, move |ballot| resolve::receipt(id, ballot))).await?;
@@ -320,8 +323,8 @@ async fn recover(handle: &Handle, record: u8, mut stale: Vec<&Entry>) -> Result<
     let background = background.until(background.deadline.max(handle.deadline));
     let (sender, ended) = oneshot::channel();
     handle.spawn(async move {
-        let cleanups =
-            join_all(cleanups.into_iter().map(|it| clean_up(&background, it, Vec::new())));
+        let run = |cleanup| clean_up(&background, cleanup, Vec::new(), async || false);
+        let cleanups = join_all(cleanups.into_iter().map(run));
         _ = sender.send(cleanups.await.into_iter().collect::<Result<(), _>>());
     });
     by_deadline(handle, status::id_of(handle, record), ended).await?;

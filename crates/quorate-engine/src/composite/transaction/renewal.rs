@@ -10,11 +10,11 @@ use std::task::{Context, Poll};
 use super::scheduler::{self, Claim, Ending, Shown};
 use super::{Commitment, Declared};
 use crate::composite::Consent;
-use crate::composite::executor::{Handle, Terms};
+use crate::composite::executor::Handle;
 use crate::error::Error;
 use crate::transactions::version::{Change, Version};
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::record::{self, MAX_VALUE};
+use quorate_protocol::record;
 
 /// Applies an update's `function`, which is given the key's version with no expired value, and its public
 /// version unless another member has written it. Gives the decision's certificate if the function wrote.
@@ -30,9 +30,8 @@ pub(in crate::composite) async fn renew(
     let run = move |_: &mut Context, shown: &[Shown]| {
         Poll::Ready(Ok(Some(vec![function(&shown[0].version, shown[0].public)])))
     };
-    let handle = handle.on(Terms { max_written: MAX_VALUE, ..handle.terms });
     let standing = (Default::default(), Commitment::new(consent));
-    match scheduler::submit(&handle, claims, Rc::new(RefCell::new(run)), standing).await? {
+    match scheduler::submit(handle, claims, Rc::new(RefCell::new(run)), standing).await? {
         Ending::Committed(certificates) => Ok(certificates.and_then(|mut all| all.pop())),
         Ending::Changed | Ending::Withdrawn(_) => unreachable!("it has no version, and answers"),
     }

@@ -77,6 +77,7 @@ impl<F: FnMut(&mut Context, &[Shown]) -> Poll<Decision>> Function for F {
 pub(super) struct Claim {
     pub(super) id: Id,
     pub(super) name: Name,
+    pub(super) may_write: bool,
     /// A key that the member may write is locked, and one that it only reads may be.
     pub(super) locks: bool,
     pub(super) required: Option<record::Version>,
@@ -90,6 +91,7 @@ impl Claim {
         Self {
             id,
             name,
+            may_write: key.may_write,
             locks: key.may_write,
             required: key.required.map(Into::into),
             first_found: None,

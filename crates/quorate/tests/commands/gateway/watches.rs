@@ -60,6 +60,20 @@ fn every_write_of_the_same_value_fails_a_watch_and_nothing_else_does() {
     }
 }
 
+#[test]
+fn a_settle_fails_no_watch_if_the_write_behind_it_stores_nothing() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    let [mut peer, mut other] = [(); 2].map(|()| Peer::connect(gateway.address));
+    assert_eq!(other.ask("SET k 1"), "+OK");
+    for (write, exec) in [("SETNX k 2", "*0"), ("LPOP k", "*0"), ("INCRBY k 0", "*-1")] {
+        assert_eq!(peer.ask("WATCH k"), "+OK");
+        assert_eq!(other.ask(&format!("SETTLE k\n{write}")), "1");
+        other.reply();
+        assert_eq!([peer.ask("MULTI"), peer.ask("EXEC")], ["+OK", exec], "{write}");
+    }
+}
+
 /// In a crowd each settle would wait for another caller's transaction, so its own caller's takes it along.
 #[test]
 fn a_settle_that_a_transaction_carries_fails_no_watch() {

@@ -1,5 +1,6 @@
 //! An attempt's later rounds: it locks, validates and commits. It waits for no other attempt in them.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
 use futures_util::future::{Either, join_all, select};
@@ -8,7 +9,7 @@ use super::keys::Key;
 use super::{Halt, Owner, Part, has_rivals};
 use crate::client::Cause;
 use crate::composite::executor::all;
-use crate::composite::transaction::reading::UNKNOWN_TIMES;
+use crate::composite::transaction::reading::{UNKNOWN_TIMES, wait_out};
 use crate::composite::transaction::recovery::{receipt_stamp, resolver};
 use crate::composite::transaction::status::{self, Edit};
 use crate::error::ErrorKind;
@@ -123,16 +124,28 @@ impl Owner {
         }
     }
 
+    /// The prepared keys that are missing and only read. A lock would leave a tombstone on each.
+    fn left_missing(&self) -> Vec<Id> {
+        // A delete must be saved even there, or it would end no unknown write.
+        let stays_missing = |key: &&Key| key.locks && key.is_missing() && key.change.is_none();
+        let mut missing = Vec::from_iter(self.keys().iter().filter(stays_missing).map(|it| it.id));
+        if !missing.is_empty() {
+            // A settle of any key that a writer may write must wait for that writer.
+            let claims = self.writers().flat_map(|member| &member.claims);
+            let writable = BTreeSet::from_iter(claims.filter(|it| it.may_write).map(|it| it.id));
+            // One that fails validations although it stays missing can only be held still by a lock.
+            let now = self.handle.now().steady;
+            let is_contended = |id| self.handle.with(|it| it.scheduler.is_contended(&id, now));
+            missing.retain(|id| {
+                self.why_unlockable(id).is_some() || !writable.contains(id) && !is_contended(*id)
+            });
+        }
+        missing
+    }
+
     /// The prepared keys that it validates in place of locking them.
     fn spared(&self) -> Vec<Id> {
-        let keys = self.keys();
-        let room = MAX_UNLOCKED - keys.iter().filter(|key| !key.locks).count();
-        // A delete must be saved even there, or it would end no unknown write.
-        let stays_missing = |key: &&Key| {
-            key.locks && self.why_unlockable(&key.id).is_some() && key.change.is_none()
-        };
-        let mut spared =
-            Vec::from_iter(keys.iter().filter(stays_missing).take(room).map(|key| key.id));
+        let (keys, mut spared) = (self.keys(), self.left_missing());
         // Their turns keep writers out until the validation, which a member that keeps failing does not rely on.
         let members =
             self.members.iter().filter(|it| !matches!(it.1, Part::Changed(_))).map(|it| &it.0);
@@ -183,19 +196,9 @@ impl Owner {
                 return Err(Halt::Overdue);
             }
         }
-        let mut earlier = self.deadlines.earlier + (handle.now().steady - self.began.steady);
-        if let Some((awaited, key)) = self.deadlines.awaited {
-            loop {
-                handle.pause(awaited.saturating_sub(earlier)).await?;
-                earlier = clock
-                    .read(handle, key, handle.now())
-                    .await
-                    .map_err(Halt::blaming(key))?
-                    .earlier;
-                if earlier >= awaited {
-                    break;
-                }
-            }
+        if let Some(awaited) = self.deadlines.awaited {
+            let then = (self.deadlines.earlier, self.began);
+            wait_out(handle, awaited, then).await.map_err(Halt::blaming(awaited.1))?;
         }
         let check = async |premise: &Premise| {
             let later = turns.validate(premise.key).await;
@@ -217,7 +220,7 @@ impl Owner {
         if attempt.step() == AttemptStep::Commit { Ok(()) } else { Err(Halt::Conflict) }
     }
 
-    fn writers(&self) -> impl Iterator<Item = &super::Member> {
+    pub(super) fn writers(&self) -> impl Iterator<Item = &super::Member> {
         self.members.iter().filter(|(_, part)| *part == Part::Writes).map(|(member, _)| member)
     }
 

@@ -1,6 +1,6 @@
 //! Runs the members' functions in order, each on what the earlier ones have left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 
 use bytes::Bytes;
@@ -10,11 +10,12 @@ use smallvec::SmallVec;
 use super::keys::Key;
 use super::{Owner, Part};
 use crate::client::Operation;
+use crate::composite::transaction::MAX_TRANSACTION_BYTES;
 use crate::composite::transaction::scheduler::{Claim, Ending, Member, Shown};
 use crate::envelope::{Content, Kind};
 use crate::error::{Error, Reason};
 use crate::transactions::seen::public;
-use crate::transactions::version::{Change, MAX_UNLOCKED, Premise, Stamp, Version};
+use crate::transactions::version::{Change, Premise, Stamp, Version};
 use crate::transactions::writes;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::map::GroupId;
@@ -27,10 +28,24 @@ pub(super) type Shortages = BTreeMap<GroupId, Error>;
 /// About what a tombstone counts towards a quota, without its name.
 const TOMBSTONE_BYTES: usize = 512;
 
-/// What a value counts towards the bytes that a member may write. The pages of lists have their own limit.
+/// What a value counts towards the bytes that a member may add. The pages of lists have their own limit.
 fn size(content: &Option<Content<Bytes>>) -> usize {
-    let counts = |it: &&Content<Bytes>| it.kind != Kind::Hidden || it.bytes.len() > MAX_VALUE;
-    content.as_ref().filter(counts).map_or(0, |content| content.bytes.len())
+    content.as_ref().filter(|it| it.kind != Kind::Hidden).map_or(0, |content| content.bytes.len())
+}
+
+/// How many bytes a member's `changes` add to the values that it was `shown`, less those that they remove. It fails
+/// if they pass a limit.
+fn growth(shown: &[Shown], changes: &[Option<Change>]) -> Result<usize, Reason> {
+    let (mut old, mut new) = (0, 0);
+    for (shown, change) in shown.iter().zip(changes) {
+        let Some(Change { content, .. }) = change else { continue };
+        if let Some(long) = content.as_ref().filter(|it| it.bytes.len() > MAX_VALUE) {
+            return Err(Reason::ValueTooLong(long.bytes.len()));
+        }
+        (old, new) = (old + size(&shown.version.content), new + size(content));
+    }
+    let growth = new.saturating_sub(old);
+    (growth <= MAX_TRANSACTION_BYTES).then_some(growth).ok_or(Reason::TransactionTooLarge)
 }
 
 /// Whether a change gives a key its first value, or takes it into a larger size class.
@@ -94,7 +109,6 @@ impl Owner {
             }
             if member.commitment.is_given_up()
                 || self.handle.now().steady >= end
-                || self.is_crowded_out(&member)
                 || self.would_find_expired(&member).await
             {
                 self.defer(member, true);
@@ -123,15 +137,12 @@ impl Owner {
                 None
             }
         };
-        let changes =
-            member.claims.iter().zip(changes.ok_or(Ok(Ending::Withdrawn(member.seniority)))?);
+        let changes = changes.ok_or(Ok(Ending::Withdrawn(member.seniority)))?;
+        let growth = growth(&shown, &changes).map_err(|it| Err(Error::NotApplied(it)))?;
+        let changes = member.claims.iter().zip(changes);
         let changes = SmallVec::<[_; 8]>::from_iter(
             changes.filter_map(|(claim, change)| Some((claim, change?))),
         );
-        let bytes: usize = changes.iter().map(|(_, change)| size(&change.content)).sum();
-        if bytes > member.terms.max_written {
-            return Err(Err(Error::NotApplied(Reason::TransactionTooLarge)));
-        }
         for (claim, change) in &changes {
             if let Some(error) = self.shortage(&claim.id)
                 && grows(&claim.name, &self.keys()[&claim.id].found().version, change)
@@ -140,10 +151,10 @@ impl Owner {
             }
         }
         let created = changes.iter().find_map(|it| self.why_unlockable(&it.0.id));
-        let excess = self.why_too_many(member.claims.iter()).filter(|_| !changes.is_empty());
-        if let Some(error) = created.or(excess).filter(|_| !self.frees_enough(member, &changes)) {
+        if let Some(error) = created.filter(|_| !self.frees_enough(&changes)) {
             return Err(Err(error.clone()));
         }
+        self.keys().held.grow(growth).map_err(Err)?;
         let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
         for (claim, change) in changes {
             let key = &mut self.turns.keys_mut()[&claim.id];
@@ -180,31 +191,16 @@ impl Owner {
 
     /// Locking a key that has no write would leave a tombstone, for which a full namespace has no room.
     pub(super) fn why_unlockable(&self, key: &Id) -> Option<&Error> {
-        let stamp = || self.keys()[key].found().version.stamp;
-        self.shortage(key).filter(|_| matches!(stamp(), Stamp::Missing(_)))
+        self.shortage(key).filter(|_| self.keys()[key].is_missing())
     }
 
-    /// The same, if more of these keys must stay unlocked than one attempt can leave so.
-    fn why_too_many<'a>(&self, claims: impl Iterator<Item = &'a Claim> + Clone) -> Option<&Error> {
-        let is_locked = |it: &&Claim| self.keys()[&it.id].locks;
-        self.shortages.first_key_value()?;
-        let error = claims.clone().filter(is_locked).find_map(|it| self.why_unlockable(&it.id))?;
-        let unlocked = claims.filter(|it| !is_locked(it) || self.why_unlockable(&it.id).is_some());
-        (BTreeSet::from_iter(unlocked.map(|it| it.id)).len() > MAX_UNLOCKED).then_some(error)
-    }
-
-    /// Whether the values that a member deletes are as large as the tombstones that it may leave.
-    fn frees_enough(&self, member: &Member, changes: &[(&Claim, Change)]) -> bool {
+    /// Whether the values that a member deletes are as large as the tombstones that it leaves.
+    fn frees_enough(&self, changes: &[(&Claim, Change)]) -> bool {
         let deleted = changes.iter().filter(|(_, change)| change.content.is_none());
         let freed = deleted.map(|(claim, _)| size(&self.keys()[&claim.id].found().version.content));
-        let missing = member.claims.iter().filter(|it| self.why_unlockable(&it.id).is_some());
+        let claims = changes.iter().map(|(claim, _)| claim);
+        let missing = claims.filter(|it| self.why_unlockable(&it.id).is_some());
         freed.sum::<usize>() >= missing.map(|it| TOMBSTONE_BYTES + it.name.len()).sum()
-    }
-
-    /// Whether too many keys would stay unlocked for a member together with the earlier ones.
-    fn is_crowded_out(&self, member: &Member) -> bool {
-        let all = self.members.iter().map(|it| &it.0).chain([member]);
-        !self.members.is_empty() && self.why_too_many(all.flat_map(|it| it.claims.iter())).is_some()
     }
 
     /// Why the key may not grow. What the attempt itself adds is refused by no client, since it is given back.

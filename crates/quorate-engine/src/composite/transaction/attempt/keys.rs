@@ -29,7 +29,7 @@ use crate::error::{Error, ErrorKind};
 use crate::transactions::attempt::Attempt;
 use crate::transactions::plaintext::Plaintext;
 use crate::transactions::seen::Seen;
-use crate::transactions::version::{Body, Change, MAX_UNLOCKED};
+use crate::transactions::version::{Body, Change, MAX_UNLOCKED, Stamp};
 use crate::transactions::writes;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
@@ -96,6 +96,11 @@ impl Key {
     pub(super) fn is_idle(&self) -> bool {
         let is_decided = self.found().prepare.iter().all(|it| it.is_decided);
         self.change.is_none() && is_decided && !self.found().has_expired()
+    }
+
+    /// Whether no caller has written it, as far as the replicas remember.
+    pub(super) fn is_missing(&self) -> bool {
+        matches!(self.found().version.stamp, Stamp::Missing(_))
     }
 
     /// Whether the attempt has yet to learn what it holds.

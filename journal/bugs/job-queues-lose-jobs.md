@@ -1,0 +1,29 @@
+# Celery and Dramatiq lost or repeated jobs once a few hundred waited (open past 1 MiB)
+
+**Found by** two independent testers, both models, in 0.5.0. It needs no fault. Celery's worker exited and lost a job at about 250 scheduled jobs, or with 64 threads. Dramatiq dropped 323 of 600 retries, refused its 900th waiting job, and could not acknowledge 900 delayed ones.
+
+**Cause.** Both keep all jobs in one hash, and change it in a transaction or script. Those could write 256 KiB, which counted the whole hash. Each refusal was true, but it came after the library had taken the job.
+
+**Fix.** [The limit](../transaction-limit.md) now counts only growth, so each hash can reach 1 MiB, and nothing that shrinks it is refused. That moves the loss to about a thousand jobs. The manual's recipes then avoid it:
+
+| Library | The recipe | At its limit |
+|---|---|---|
+| Celery | Each job that a worker has taken gets a key of its own. Only their index is shared, which has room for over 20,000 | Workers look once a second, and take no job while the index has 10,000 |
+| Dramatiq | If a worker can't store a retry or end a delay, the acknowledgement gives the job back to its queue | The producer gets an error. A refused retry runs again with no delay, and does not count as a try |
+
+| Rejected | Why |
+|---|---|
+| Page large hashes and sets, as lists are | It is the only cure for the stock brokers, but a new feature with a new stored form |
+| Celery: keep the hash, and stop at half of it | Five hundred scheduled jobs would hold up all others |
+| Celery: push a refused job back | The same limit, and the worker would take that job again at once |
+| Dramatiq: a key for each job | A fetch would use undeclared keys whose names change with every other worker's fetch |
+| Dramatiq: refuse producers early, to leave room | A retry carries its traceback, so no reserve is sure to be enough |
+| Dramatiq: wait until the retry fits | Once both hashes are full, workers wait for the delay queue and that waits for them |
+| Dramatiq: give the job back at once, and not at its acknowledgement | Another thread can fetch it in between, and the acknowledgement then deletes it |
+
+**What is still open.** The stock brokers lose jobs once a hash is full, and so does the Dramatiq recipe of 0.5.0. With the recipe, Celery still loses a job that it takes in a full namespace, or one within some tens of bytes of 1 MiB.
+Dramatiq only logs a refusal of a pipeline's next step or a callback. If its dead letters are full, a failed job stays with its worker and runs again once that has stopped. Those four come from reading the libraries.
+
+**Cost.** Each job of Celery's recipe leaves a dead key for a day.
+
+**Tests.** `tests/redis-clients/backlogs.py` runs both recipes as the manual prints them, and has the two known issues. `a_transaction_changes_and_moves_keys_that_are_as_long_as_a_value_may_be` and `a_transaction_replaces_the_longest_values_however_many_they_are` test the limit.
