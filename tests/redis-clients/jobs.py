@@ -21,9 +21,14 @@ def job(run: str, name: str) -> None:
     RECORD.sadd(f"{run}/done", name)
 
 
+def touch(path: str) -> None:
+    Path(path).touch()
+
+
 app = celery.Celery(broker=URL)
 app.conf.update(worker_enable_remote_control=False, task_acks_late=True)
 celery_job = app.task(name="job")(job)
+celery_touch = app.task(name="touch")(touch)
 
 PAGE = Path(__file__).resolve().parents[2] / "docs/redis-clients.md"
 recipe: dict[str, Any] = {}

@@ -19,7 +19,8 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from restarts import MANIFEST, Gateway
+from pauses import send as signal_all
+from restarts import MANIFEST, Gateway, restart_in_place
 
 PORTS = [int(gateway["address"].split(":")[1]) for gateway in MANIFEST["gateways"]]
 
@@ -112,6 +113,35 @@ class Queues(unittest.TestCase):
         worker = "celery -A jobs -q worker --concurrency 2 --loglevel error"
         worker += " --without-heartbeat --without-mingle --without-gossip"
         self.run_jobs(worker, self.jobs.celery_job.delay)
+
+    def test_celery_outlasts_stalls_and_graceful_restarts(self) -> None:
+        worker = "celery -A jobs -q worker --concurrency 2 --loglevel error"
+        worker += " --without-heartbeat --without-mingle --without-gossip"
+        command = [sys.executable, "-B", "-m", *worker.split()]
+        run, record = str(uuid.uuid4()), self.jobs.RECORD
+        # They are recorded in a directory, since the stalls would fail their writes.
+        done = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        for name in range(300):
+            self.jobs.celery_touch.delay(f"{done}/{name}")
+        process = subprocess.Popen(command, cwd=Path(__file__).parent)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.terminate)
+
+        def wait_for_jobs(count: int) -> None:
+            eventually(lambda: process.poll() is not None or len(os.listdir(done)) >= count)
+            self.assertIsNone(process.poll())
+
+        replicas = [node["pid"] for node in MANIFEST["nodes"][:2]]
+        for pids in replicas, [self.gateway.process.pid], replicas:
+            wait_for_jobs(min(300, len(os.listdir(done)) + 10))
+            signal_all(pids, signal.SIGSTOP)
+            time.sleep(3)
+            signal_all(pids, signal.SIGCONT)
+        wait_for_jobs(300)
+        eventually(lambda: not record.exists("unacked"))
+        restart_in_place(self.gateway.process.pid, self.gateway.path)
+        self.jobs.celery_touch.delay(f"{done}/{run}")
+        wait_for_jobs(301)
 
     def test_dramatiq(self) -> None:
         self.run_jobs("dramatiq jobs --processes 1 --threads 2", self.jobs.dramatiq_job.send)

@@ -109,6 +109,7 @@ pub(crate) async fn serve<S: Store>(
         output: Output::default(),
         stall: Stall::default(),
         retirement: Retirement::default(),
+        is_draining: false,
         last_request: (Instant::now(), false),
     };
     connection.session.arrivals = Arc::downgrade(&shared.arrivals);
@@ -142,6 +143,7 @@ pub(crate) async fn serve<S: Store>(
         connection.prefetch();
         // A pool that has read its last reply must find the close behind it, or it would send another command.
         let is_draining = shared.draining.is_cancelled();
+        connection.is_draining = is_draining;
         let may_close = is_draining || connection.pipeline.lanes.is_retired();
         if may_close {
             connection.socket.cork(true);
@@ -187,6 +189,8 @@ struct Connection<'a, T, S: Store> {
     /// Lasts while the connection waits for its peer to log in, end a request or take a reply.
     stall: Stall,
     retirement: Retirement,
+    /// Whether the gateway has begun to stop.
+    is_draining: bool,
     /// When it came, and whether it was for the store.
     last_request: (Instant, bool),
 }
@@ -347,7 +351,8 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
             }
         }
         let (lookout, store) = (&self.shared.lookout, &self.shared.store);
-        if crate::tries::advance(cx, (&mut self.session, &mut self.pipeline), (lookout, store)) {
+        let (own, is_draining) = ((&mut self.session, &mut self.pipeline), self.is_draining);
+        if crate::tries::advance(cx, own, (lookout, store), is_draining) {
             cx.waker().wake_by_ref();
         }
         let encoded = self.output.len();
@@ -484,6 +489,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
                 protocol: self.session.protocol,
                 arrival,
                 is_patient: self.session.library == Library::Silent && (had_more || self.has_more),
+                insists: std::mem::take(&mut self.session.insists),
             };
             self.pipeline.push(plan, request, || self.input.received(self.sender));
         }

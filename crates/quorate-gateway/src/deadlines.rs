@@ -38,6 +38,8 @@ pub(crate) struct Terms {
     pub(crate) may_write: bool,
     /// Whether it is a write that may wait out a stall of the cluster.
     pub(crate) is_patient: bool,
+    /// Whether it starts again after an outage or overload, as a blocking pop and a [receipt](crate::receipt) do.
+    pub(crate) insists: bool,
 }
 
 /// What a connection has been sent since it last had nothing to answer.

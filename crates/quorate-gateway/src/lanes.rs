@@ -9,6 +9,7 @@ mod fences;
 mod keys;
 mod quotas;
 mod remedies;
+mod restarts;
 mod sequence;
 mod waits;
 mod waves;
@@ -255,7 +256,7 @@ impl<S: Store> Lanes<S> {
         let (next_reply, mut room) = (self.next_reply(start), None);
         while let Some(id) = self.steps.take_ready() {
             let is_oldest = start.oldest == Some(id);
-            if !is_oldest && self.waits_for_renewal(id, next_reply, now) {
+            if self.pauses(id, now) || !is_oldest && self.waits_for_renewal(id, next_reply, now) {
                 continue;
             }
             let hurried = start.hurried + self.extra_margin(id);
@@ -369,13 +370,14 @@ impl<S: Store> Lanes<S> {
     fn run_call(&mut self, id: StepId, start: Start) -> usize {
         let (due, is_patient, received) =
             (self.due(id), self.is_patient(id), self.steps[id].received);
+        let may_restart = is_patient || self.steps[id].terms.insists;
         let Join { call: kept, carried, values, .. } = self.steps.join_mut(id);
         let (mut call, carried) =
             (kept.take().expect("it runs once at a time"), carried.steps.len());
         let mut size = Size { values: *values, ..Size::default() };
         match &mut call {
             Call::Transact(transaction) => {
-                if is_patient || carried > 0 {
+                if may_restart || carried > 0 {
                     *kept = Some(Call::Transact(transaction.clone()));
                 }
                 self.load(id, transaction);
@@ -562,6 +564,9 @@ impl<S: Store> Lanes<S> {
 
     /// Ends a step, and draws what follows from its outcome for the later ones.
     fn end(&mut self, id: StepId, mut outcome: Outcome) {
+        if outcome.as_ref().is_err_and(|failure| self.restarts(id, failure)) {
+            return;
+        }
         let (step, end) = (&self.steps[id], self.steps.ids().end);
         let next = step.next().first().map(|next| &self.steps[*next]);
         // Calls take turns, and so do the keys of an ordered pipeline. It may then need more than one timeout.

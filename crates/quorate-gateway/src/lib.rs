@@ -60,6 +60,7 @@ mod output;
 mod pipeline;
 mod probe;
 mod reading;
+mod receipt;
 mod reload;
 mod resources;
 mod resp;

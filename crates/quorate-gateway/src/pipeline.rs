@@ -59,6 +59,7 @@ pub(crate) struct Request {
     pub(crate) arrival: Arrival,
     /// Whether its library would hide its error, if it is a write.
     pub(crate) is_patient: bool,
+    pub(crate) insists: bool,
 }
 
 impl<S: Store> Pipeline<S> {
@@ -104,6 +105,11 @@ impl<S: Store> Pipeline<S> {
     /// Whether the connection must take no more commands, and close.
     pub(crate) fn is_cut(&self) -> bool {
         self.is_cut || self.lanes.is_stuck()
+    }
+
+    /// Gives no more replies.
+    pub(crate) fn cut(&mut self) {
+        (self.is_cut, self.refusals) = (true, None);
     }
 
     pub(crate) fn is_refusing(&self) -> bool {
@@ -158,6 +164,7 @@ impl<S: Store> Pipeline<S> {
             command: command.map(|it| it as u16),
             queued: queued.map(|it| it as u32),
             must_resolve,
+            insists: request.insists,
             is_hidden: false,
             protocol: *protocol,
             gather: Gather::Only,
@@ -166,14 +173,16 @@ impl<S: Store> Pipeline<S> {
             began: arrival.read,
         };
         let received = if may_write { received() } else { Received::default() };
-        self.lanes.push(slot, work, (Terms { arrived, may_write, is_patient }, received));
+        let terms = Terms { arrived, may_write, is_patient, insists: request.insists };
+        self.lanes.push(slot, work, (terms, received));
     }
 
     /// Ends the connection's write of unknown outcome, as its next command would.
     pub(crate) fn remedy(&mut self, arrival: Arrival) {
         let plan = Plan { command: None, work: Ok(Work::Call(Call::Settle(Vec::new()))) };
         let (protocol, id) = (Protocol::default(), self.lanes.steps.ids().end);
-        let request = Request { size: 0, room: usize::MAX, protocol, arrival, is_patient: false };
+        let (size, room, is_patient, insists) = (0, usize::MAX, false, false);
+        let request = Request { size, room, protocol, arrival, is_patient, insists };
         self.push(plan, request, Received::default);
         self.lanes.steps[id].slot.is_hidden = true;
     }
@@ -238,16 +247,18 @@ impl<S: Store> Pipeline<S> {
             let is_unresolved =
                 slot.must_resolve && outcome.as_ref().is_err_and(|it| it.outcome_unknown);
             let is_failure = outcome.is_err();
+            let is_stopped =
+                is_failure && slot.insists && self.lanes.sender.stopping.is_cancelled();
             let reply = match (outcome.unwrap_or_else(Failure::into_reply), slot.queued) {
                 (reply, Some(it)) => self.lanes.deadlines.library.exec_reply(it as usize, reply),
                 // redis-py takes this code for a lost connection, which django-redis does not work around.
-                (Reply::Error(text), None) if is_failure && slot.must_resolve => {
+                (Reply::Error(text), None) if is_failure && slot.must_resolve && !slot.insists => {
                     Reply::Error(format!("LOADING {text}"))
                 }
                 (reply, None) => reply,
             };
-            if is_unresolved || self.is_failed_scan(command, slot.protocol, &reply) {
-                (self.is_cut, self.refusals) = (true, None);
+            if is_unresolved || is_stopped || self.is_failed_scan(command, slot.protocol, &reply) {
+                self.cut();
             }
             if !self.is_cut {
                 output.push(reply, slot.protocol);

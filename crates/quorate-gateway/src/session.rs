@@ -17,6 +17,7 @@ use crate::library::{Library, UNSUPPORTED};
 use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
+use crate::receipt::Receipt;
 use crate::resp::{Protocol, Reply, integer, ping, quote, unknown_subcommand};
 use crate::scripts::{Compiler, Eval, Form, Scripts, Sent, no_script, split_keys};
 use crate::transaction::Transaction;
@@ -40,6 +41,9 @@ pub(crate) struct Session {
     name: Option<Bytes>,
     /// The keys under WATCH, and the commands since MULTI.
     transaction: Transaction,
+    receipt: Receipt,
+    /// Whether the last request was the EXEC of a receipt.
+    pub(crate) insists: bool,
     /// Between MULTI and its EXEC or DISCARD.
     in_transaction: bool,
     /// Those by which the transaction's commands were checked.
@@ -81,6 +85,8 @@ impl Session {
             metrics: Weak::new(),
             name: None,
             transaction: Transaction::default(),
+            receipt: Receipt::default(),
+            insists: false,
             in_transaction: false,
             rights_at_multi: None,
             is_spoiled: false,
@@ -170,6 +176,13 @@ impl Session {
                 // The peer expects fewer replies than it gets, and would take each for another's.
                 self.ended |= is(word, "reply") && !is(mode, "on");
                 self.wants_tracking |= is(word, "tracking") && !is(mode, "off");
+                // Libraries ignore a refusal of their name, and behave no differently after it.
+                if let [_, _, name] = arguments
+                    && is(word, "setinfo")
+                    && is(mode, "lib-name")
+                {
+                    self.library = Library::named(name);
+                }
             }
             _ => {}
         }
@@ -351,6 +364,7 @@ impl Session {
         self.transaction.check_size()?;
         // A word is a slice of the input, all of which it would keep in memory.
         let arguments = &Vec::from_iter(arguments.iter().map(|word| Bytes::copy_from_slice(word)));
+        self.receipt.add(command.name, arguments);
         match &command.handler {
             Handler::Local if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
             Handler::Local if matches!(command.name, "ping" | "echo" | "script") => {
@@ -523,9 +537,6 @@ impl Session {
                 client_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
             }
             (Some("setinfo"), [field, value]) if is(field, "lib-name") || is(field, "lib-ver") => {
-                if is(field, "lib-name") {
-                    self.library = Library::named(value);
-                }
                 printable(field.escape_ascii(), value).err().unwrap_or(Reply::OK)
             }
             (Some("setinfo"), [field, _]) => {
@@ -588,8 +599,11 @@ impl Session {
             return Err(Reply::error("EXEC without MULTI"));
         }
         let is_spoiled = self.is_spoiled || self.transaction.check_size().is_err();
+        self.insists = matches!(self.receipt, Receipt::Whole)
+            && self.library == Library::RedisPy
+            && !self.transaction.has_watch();
         let (lacks_script, mut transaction) = (self.lacks_script, self.end_transaction());
-        transaction.must_resolve = self.library.may_hide_errors(self.protocol);
+        transaction.must_resolve = self.insists || self.library.may_hide_errors(self.protocol);
         if is_spoiled {
             return Err(Reply::Error(
                 "EXECABORT Transaction discarded because of previous errors.".into(),
@@ -624,6 +638,7 @@ impl Session {
     fn end_transaction(&mut self) -> Transaction {
         (self.in_transaction, self.is_spoiled, self.may_be_stranded) = (false, false, false);
         (self.lacks_script, self.rights_at_multi) = (false, None);
+        self.receipt = Receipt::default();
         std::mem::take(&mut self.transaction)
     }
 }

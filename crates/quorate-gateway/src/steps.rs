@@ -49,6 +49,8 @@ pub(crate) struct Slot {
     pub(crate) queued: Option<u32>,
     /// Whether its caller could mistake the error of an unknown outcome.
     pub(crate) must_resolve: bool,
+    /// Whether its caller survives a close, but not the error of a gateway that stops.
+    pub(crate) insists: bool,
     /// Whether the gateway has made it up, so that it gets no reply.
     pub(crate) is_hidden: bool,
     pub(crate) protocol: Protocol,

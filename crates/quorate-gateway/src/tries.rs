@@ -16,13 +16,14 @@ use crate::resp::Reply;
 use crate::session::Session;
 use crate::store::Store;
 
-const CLOSING: &str = "the connection or the gateway is closing, so the pop has stopped waiting";
+const CLOSING: &str = "the connection is closing, so the pop has stopped waiting";
 
 /// Takes the connection's blocking pop a step further, if it has one. Returns whether the connection has more to do.
 pub(crate) fn advance<S: Store>(
     cx: &mut Context,
     (session, pipeline): (&mut Session, &mut Pipeline<S>),
     (lookout, store): (&Arc<Lookout>, &S),
+    is_draining: bool,
 ) -> bool {
     let Some(pop) = session.pop.as_mut().filter(|_| pipeline.is_empty()) else { return false };
     let (lanes, now) = (&mut pipeline.lanes, Instant::now());
@@ -33,6 +34,11 @@ pub(crate) fn advance<S: Store>(
         (std::mem::take(&mut pipeline.last_try), (lookout, store, lanes.deadlines.timeout()));
     if last_try == Try::Begun {
         session.pop = None;
+        return true;
+    } else if is_draining {
+        // As in Redis. A worker takes an error for fatal, and might find no gateway to record an element with.
+        session.pop = None;
+        pipeline.cut();
         return true;
     }
     let step = pop.poll(cx, last_try == Try::FoundNothing, means);
@@ -49,7 +55,7 @@ pub(crate) fn advance<S: Store>(
         Poll::Ready(Step::Try(arguments, has_looked)) => {
             let mut work = session.try_pop(command, arguments);
             if let Ok(Work::Call(Call::Transact(transaction))) = &mut work {
-                transaction.has_looked = *has_looked;
+                (transaction.has_looked, transaction.must_resolve) = (*has_looked, true);
             }
             pipeline.last_try = Try::Begun;
             pipeline.lanes.sender.require_peer(true);
@@ -60,6 +66,9 @@ pub(crate) fn advance<S: Store>(
     let (plan, arrival) =
         (Plan { command: Some(command), work }, Arrival { read: now, earliest: now });
     let (size, room, protocol) = (0, usize::MAX, session.protocol);
-    pipeline.push(plan, Request { size, room, protocol, arrival, is_patient: false }, || received);
+    // An update has no id to resolve, so it must run on until it has its outcome.
+    let is_patient = matches!(plan.work, Ok(Work::Each { .. }));
+    let request = Request { size, room, protocol, arrival, is_patient, insists: true };
+    pipeline.push(plan, request, || received);
     true
 }

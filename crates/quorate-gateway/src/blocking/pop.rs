@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use quorate_commands::{Keys, Spec, Wait};
+use quorate_commands::{Spec, Wait};
 use tokio::time::{Sleep, sleep};
 
 use super::lookout::{Lookout, PERIOD, Waiter};
@@ -90,12 +90,8 @@ impl Pop {
         if first_try.as_mut().is_some_and(&mut is_over) && !is_late && waiter.is_in_moving_line() {
             *first_try = Some(Box::pin(sleep(PERIOD)));
         }
-        let step = match (source, self.spec.keys, &self.arguments[..]) {
-            // An element of the first source is right whatever the others hold, and one key needs no transaction.
-            (Some(0), Keys::AllButLast, [key, .., timeout]) => {
-                Step::Try(vec![key.clone(), timeout.clone()], true)
-            }
-            (Some(_), ..) => Step::Try(self.arguments.clone(), true),
+        let step = match source {
+            Some(_) => Step::Try(self.arguments.clone(), true),
             _ if first_try.take_if(|it| is_late || is_over(it)).is_some() => {
                 Step::Try(self.arguments.clone(), false)
             }

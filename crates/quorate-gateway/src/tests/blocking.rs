@@ -161,8 +161,7 @@ async fn a_waiter_outlasts_an_outage_but_not_a_lasting_fault_or_its_gateway() {
     gateway.state().usual_fate = None;
     let mut peer = waiter(&gateway, "BLPOP a 0").await;
     gateway.0.stopping.cancel();
-    assert!(peer.replies().await.starts_with("-NOTAPPLIED "));
-    peer.closed().await.unwrap();
+    assert_eq!(peer.replies_until_closed().await, "");
 }
 
 #[apply(both_modes)]

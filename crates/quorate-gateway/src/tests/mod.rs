@@ -37,6 +37,7 @@ mod cutoffs;
 mod deadlines;
 mod failed_exec;
 mod given_up;
+mod jobs;
 mod lifetimes;
 mod limits;
 mod logins;

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Fate, Gateway, Peer, apply, each};
 use crate::limits::{DEFAULT_TIMEOUT, LONGEST_STALL};
+use crate::users::{Users, parse};
 
 const STALL: Duration = Duration::from_secs(5);
 
@@ -50,6 +51,29 @@ async fn a_write_that_has_waited_out_a_stall_replaces_no_later_one() {
     let replies: Vec<_> = replies.splitn(3, '|').collect();
     assert!(replies[0].starts_with("-NOTAPPLIED") && replies[1].starts_with(second), "{replies:?}");
     assert_eq!(replies[2], format!("*2|$3|new|{j}|"));
+}
+
+/// Its library raises nothing.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write of another key was dropped")]
+async fn known_issue_another_gateways_overwrite_ends_a_pipeline_that_waits_out_a_stall() {
+    let (gateway, _peer) = stalled("ioredis", "SET k old\nSET j old\n").await;
+    let mut other = gateway.sibling(0).connect();
+    other.ask("SET k new").await;
+    sleep(STALL).await;
+    assert!(other.ask("EXISTS j").await == ":1|", "the write of another key was dropped");
+}
+
+#[apply(both_modes)]
+async fn a_pipeline_waits_out_a_stall_although_its_user_may_not_give_a_name() {
+    let users = parse("user default on nopass ~* +@read +@write", "users".as_ref(), true).unwrap();
+    let gateway = Gateway::with(|shared| shared.users = Users::new(users));
+    let mut peer = gateway.connect();
+    assert!(peer.ask("CLIENT SETINFO LIB-NAME ioredis").await.starts_with("-NOPERM"));
+    gateway.state().usual_fate = Some(Fate::Needs(STALL.as_millis() as u64));
+    peer.send("SET a 1\nSET b 1\n").await;
+    sleep(STALL).await;
+    assert_eq!(peer.first_lines(2).await, ["+OK"; 2]);
 }
 
 #[apply(both_modes)]
