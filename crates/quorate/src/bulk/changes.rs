@@ -3,12 +3,13 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use quorate_client::changes::{self, ChangesError, Event, Spooled};
 use quorate_client::{Client, Reason};
 
 use super::lines;
 use super::output::Output;
+use crate::lock;
 
 const CURSOR_FILE: &str = "changes-cursor";
 
@@ -28,13 +29,16 @@ pub(crate) struct Changes {
 
 impl Changes {
     pub(super) fn run(self, open: impl FnOnce() -> Result<Client>) -> Result<()> {
+        let directory = std::path::absolute(&self.cursor)?.with_file_name("");
+        ensure!(directory.is_dir(), "the directory {directory:?} does not exist");
+        // Two runs would mix their lines, and the second would cut off one that the first is writing.
+        let _lock = lock::take(&self.cursor.with_added_extension("lock"))?
+            .with_context(|| format!("another stream is using {:?}", self.cursor))?;
         let output = Output::open()?;
         let cursor = match quorate_files::read_public(&self.cursor, CURSOR_FILE) {
             Err(error) if error.is_not_found() => None,
             read => Some(read?),
         };
-        let directory = std::path::absolute(&self.cursor)?.with_file_name("");
-        ensure!(directory.is_dir(), "the directory {directory:?} does not exist");
         let client = open()?;
         let mut changes = client.follow(cursor, self.appends);
         let ended = self.print(&mut changes, &output);

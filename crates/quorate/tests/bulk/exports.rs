@@ -77,3 +77,23 @@ fn an_export_whose_lines_have_been_edited_begins_anew() {
     succeeds(quorate(&cluster, here, "export e --skip-unreadable"));
     assert!(!fs::read_to_string(here.join("e")).unwrap().contains("BALANCE"));
 }
+
+#[test]
+fn an_export_that_failed_at_its_end_has_the_later_writes_when_it_is_run_again() {
+    let cluster = TestCluster::start(1);
+    let (client, here, _) = (cluster.client(), cluster.dir.path(), fill(&cluster));
+    // Long lists are put together last.
+    client.delete(super::long_lists::list_with_a_page(&cluster)).wait().unwrap();
+    let_writes_age(&cluster);
+    for run in 0..3 {
+        fails(quorate(&cluster, here, "export e"), "run the command again");
+        client.put(format!("user/{run}"), "changed").wait().unwrap();
+        client.put(format!("new/{run}"), "new").wait().unwrap();
+        client.delete(format!("user/10{run}")).wait().unwrap();
+    }
+    client.delete("list").wait().unwrap();
+    let said = succeeds(quorate(&cluster, here, "export e"));
+    assert!(said.contains("Resuming after") && !said.contains("anew"), "{said}");
+    let streamed = quorate(&cluster, here, "export -").stdout;
+    assert!(unmarked(&fs::read(here.join("e")).unwrap()) == unmarked(&streamed));
+}

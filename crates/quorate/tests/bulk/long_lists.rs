@@ -192,7 +192,7 @@ fn a_conditional_put_of_a_list_is_refused_only_for_what_the_key_holds() {
 }
 
 /// Stores a long list, and gives the name of one of its pages.
-fn list_with_a_page(cluster: &TestCluster) -> Vec<u8> {
+pub fn list_with_a_page(cluster: &TestCluster) -> Vec<u8> {
     let (client, list) = (cluster.client(), Data::List(vec![vec![1; 10_000]; 50]));
     client.put_whole("list", list.encode().unwrap()).wait().unwrap();
     client.put("sound", "1").wait().unwrap();

@@ -218,3 +218,17 @@ fn a_stream_saves_no_cursor_past_lines_that_its_reader_never_took() {
     shell(&cluster, &format!("{} | {{ read -rn 1; sleep 2; }}", follow("c")));
     assert!(gives_the_key("c"));
 }
+
+#[test]
+fn a_second_stream_on_one_cursor_is_refused_and_leaves_the_output_alone() {
+    let cluster = TestCluster::start(1);
+    let here = cluster.dir.path();
+    let mut first = super::points::Running::start(&cluster, here, "changes --cursor c");
+    first.until(|| here.join("c").exists());
+    let (second, open) = ("quorate changes --cursor c --until-now >> out", r#"{"key":"being writ"#);
+    fs::write(here.join("out"), open).unwrap();
+    fails(shell(&cluster, second), "another stream");
+    assert_eq!(fs::read_to_string(here.join("out")).unwrap(), open);
+    drop(first);
+    succeeds(shell(&cluster, second));
+}

@@ -205,6 +205,28 @@ fn old_points_are_pruned_with_their_keys_and_no_file_changes() {
 }
 
 #[test]
+fn a_backup_that_has_no_room_for_its_changes_still_prunes() {
+    let cluster = with_a_key(1);
+    let (client, directory) = (cluster.client(), cluster.dir.path().join("b"));
+    let mut backup = follow(&cluster, "");
+    next_point(&cluster, &mut backup);
+    let (old, ranges) = (files(&directory, "range-"), || files(&directory, "range-"));
+    // So many changes have the ranges copied again, and a point then has those.
+    put_all(&client, "large", 20, &[b'0'; MAX_VALUE]);
+    backup.until(|| ranges().len() > old.len());
+    super::exports::let_writes_age(&cluster);
+    (0..2).for_each(|_| drop(next_point(&cluster, &mut backup)));
+    drop(backup);
+    let last = points(&cluster).pop().unwrap();
+    put_all(&client, "large", 1, &[b'1'; MAX_VALUE]);
+    let script =
+        "trap '' XFSZ; ulimit -f 256; quorate backup b --recipient key.pub --follow --keep 1ms";
+    fails(super::pipes::shell(&cluster, script), "too large");
+    assert_eq!(points(&cluster), [last]);
+    assert!(!old.iter().any(|path| path.exists()));
+}
+
+#[test]
 fn a_point_keeps_its_files_until_its_restore_ends() {
     let cluster = with_a_key(1);
     let (client, here) = (cluster.client(), cluster.dir.path());

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Once;
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_client::Id;
 use quorate_client::cut::{LongLists, Overlay, Record, Settings};
 use quorate_client::keys::{Access, is_possible_key};
@@ -288,7 +288,11 @@ impl Archive {
                 ));
             }
         });
-        point.parts.ranges.iter().try_for_each(|(part, _)| ensure_there(&self.folder, part))
+        let mut names = point.parts.ranges.iter().map(|(part, _)| part.name());
+        let gone = names.find(|name| self.folder.length(name).is_none());
+        gone.map_or(Ok(()), |name| {
+            bail!("{:?} has been pruned meanwhile", self.folder.path_of(name))
+        })
     }
 
     /// Ends what [`keep`](Self::keep) began.

@@ -44,6 +44,11 @@ impl Job<'_> {
         // Whether it has begun again, so that what other shards had copied no longer counts.
         let mut has_voided = false;
         let bar = (!self.follows).then(Progress::new);
+        while self.every.is_some()
+            && let Err(error) = self.steps.prune_first()
+        {
+            self.bear(error)?;
+        }
         loop {
             let began = Instant::now();
             let Some(survey) = self.plan.renew(&self.slots, || directory.survey(&mut known))?

@@ -1,5 +1,6 @@
 //! Adds steps to a backup, and decides which ranges to copy again and which points to prune.
 
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -8,7 +9,7 @@ use quorate_client::{Client, Error, Reason};
 use quorate_protocol::map::SLOTS;
 use quorate_protocol::time::Micros;
 
-use super::directory::{Directory, Survey};
+use super::directory::{Directory, Known, Survey};
 use super::format::{File, Link, Records, Step};
 use super::index;
 use super::points::{Parts, is_misdated};
@@ -75,6 +76,33 @@ impl Steps<'_> {
         self.directory.add_step(&step).map(drop)
     }
 
+    /// Prunes before anything is copied, since the last run may have stopped at a full disk.
+    pub(super) fn prune_first(&self) -> Result<()> {
+        let survey = self.keep.map(|_| self.directory.survey(&mut Known::default())).transpose()?;
+        let Some(Survey { last, .. }) = survey.flatten().filter(Survey::is_finished) else {
+            return Ok(());
+        };
+        let step = Step { patched: last.body.patched.clone(), ..next(&last) };
+        let first = self.first_point(&step, self.client.times([]).wait()?.later);
+        if Some(first) == last.body.first_point {
+            return self.directory.prune(first);
+        }
+        let step = Step { first_point: Some(first), ..step };
+        let is_full = |error: &anyhow::Error| {
+            let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+            matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        };
+        match self.directory.add_step(&step) {
+            Ok(true) => self.directory.prune(first),
+            // Until the step is written, a reader may take a point that is gone, and fails before it writes.
+            Err(error) if is_full(&error) => {
+                self.directory.prune(first)?;
+                self.directory.add_step(&step).map(drop)
+            }
+            other => other.map(drop),
+        }
+    }
+
     /// Whether patches can bridge a gap after the survey's last step. Only a point's ranges will do, since a later one
     /// may have a write that no step has, which another choice of ranges would hide.
     pub(super) fn can_patch(&self, survey: &Survey) -> bool {
@@ -130,7 +158,7 @@ impl Steps<'_> {
                 skipped += gone.keys;
                 [&mut step.changes, &mut own].into_iter().for_each(|it| it.extend(&gone));
             }
-            step.first_point = Some(self.first_point(&step));
+            step.first_point = Some(self.first_point(&step, step.time));
             step.copy_from =
                 if self.is_stale(survey, step.time) { step.number } else { step.copy_from };
         }
@@ -166,11 +194,11 @@ impl Steps<'_> {
     }
 
     /// The last point that is no later than that, or else the first so far.
-    fn first_point(&self, step: &Step) -> u64 {
+    fn first_point(&self, step: &Step, now: Micros) -> u64 {
         let first = step.first_point.unwrap_or(step.number);
         let later = (first + 1..step.number).filter_map(|it| self.directory.step(it).ok());
-        let later = later.filter(|it| !is_misdated(it.body.time, step.time));
-        let old = later.take_while(|it| it.body.time <= self.kept_from(step.time));
+        let later = later.filter(|it| !is_misdated(it.body.time, now));
+        let old = later.take_while(|it| it.body.time <= self.kept_from(now));
         old.filter(|it| it.body.is_point()).last().map_or(first, |it| it.link.step)
     }
 

@@ -44,9 +44,13 @@ struct Place {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Stage {
-    Scanning(Mark, ScanPosition),
-    Mending(Mending),
+    Scanning(Mark, ScanPosition) = 0,
+    /// It keeps where the scan ended, since a later run must copy the changes since then. Release 0.5.0 did not, in
+    /// the stage that had the number 1, and such an export begins anew.
+    Mending(Mending, Mark, ScanPosition) = 2,
 }
 
 pub(super) struct Draft<'a> {
@@ -98,11 +102,13 @@ impl<'a> Draft<'a> {
     /// Writes what is left of it, and gives it its name. Returns how many keys it has, and how many records it lacks.
     pub(super) fn finish(mut self, name: &Path) -> Result<(u64, u64)> {
         let (mut stage, mut gaps) = (self.resume()?, 0);
-        let mending = loop {
+        let overlay = loop {
             stage = match stage {
-                Some(Stage::Mending(mending)) => break mending,
+                Some(Stage::Mending(mending, mark, end)) => {
+                    break self.remove_outdated(mending, (&mark, &end))?;
+                }
                 Some(Stage::Scanning(mark, position)) => match self.scan(mark, position)? {
-                    Ok(mending) => Some(Stage::Mending(mending)),
+                    Ok(mending) => Some(mending),
                     Err(why @ Unavailable::Gap) if gaps < MOST_GAPS => {
                         note(format_args!("Beginning anew, since {why}."));
                         gaps += 1;
@@ -113,7 +119,7 @@ impl<'a> Draft<'a> {
                 None => Some(self.begin()?),
             };
         };
-        let damaged = self.mend(mending)?;
+        let damaged = self.add_aside(&overlay)?;
         self.partial.write_all(lines::export_end(self.lines).as_bytes())?;
         self.partial.finish(name).with_context(|| format!("can't create {name:?}"))?;
         self.aside.remove()?;
@@ -134,18 +140,25 @@ impl<'a> Draft<'a> {
         let is_intact = is_same(&mut self.aside, 1)?
             && match &stage {
                 Stage::Scanning(..) => is_same(&mut self.partial, 0)?,
-                Stage::Mending(mending) => mending.fits(&self.partial, &self.aside)?,
+                Stage::Mending(mending, ..) => mending.fits(&self.partial, &self.aside)?,
             };
         if !is_intact {
             return Ok(None);
         }
         (self.lines, self.skipped) = (lines, skipped);
         note(format_args!("Resuming after {}.", count(lines as usize, "key")));
-        if let Stage::Scanning(..) = stage {
-            self.partial.cut()?;
-            self.aside.cut()?;
-        }
-        Ok(Some(stage))
+        let stage = match stage {
+            // The namespace has gone on since, and an export must have all that was saved before its last run.
+            Stage::Mending(mending, mark, end) => {
+                self.remove_outdated(mending, (&mark, &end))?;
+                self.partial.hash_start(self.partial.length())?;
+                Stage::Scanning(mark, end)
+            }
+            scanning => scanning,
+        };
+        self.partial.cut()?;
+        self.aside.cut()?;
+        self.save(stage.clone()).map(|()| Some(stage))
     }
 
     fn begin(&mut self) -> Result<Stage> {
@@ -179,7 +192,7 @@ impl<'a> Draft<'a> {
         &mut self,
         mut mark: Mark,
         position: ScanPosition,
-    ) -> Result<Result<Mending, Unavailable>> {
+    ) -> Result<Result<Stage, Unavailable>> {
         let scan = self.client.scan_from(position).with_hidden_keys();
         let mut scan = self.reading.tolerate(scan.temp_dir(self.settings.temp_dir.clone()));
         let (bar, mut patience, mut skipped) =
@@ -223,7 +236,8 @@ impl<'a> Draft<'a> {
         }
         self.partial.write_all(if self.lines > 0 { lines::CLOSE } else { b"" })?;
         let mending = Mending::new(self.partial.length(), self.aside.length());
-        self.save(Stage::Mending(mending)).map(|()| Ok(mending))
+        let stage = Stage::Mending(mending, mark, scan.position());
+        self.save(stage.clone()).map(|()| Ok(stage))
     }
 
     fn add_line(&mut self, entry: &Whole) -> Result<()> {
@@ -253,14 +267,24 @@ impl<'a> Draft<'a> {
         Ok(Ok(()))
     }
 
-    /// Replaces the lines of the keys that were put aside. Returns how many damaged lists it has left out.
-    fn mend(&mut self, mut mending: Mending) -> Result<u64> {
+    /// Removes the lines of the keys that were put aside, and gives those keys' records.
+    fn remove_outdated(
+        &mut self,
+        mut mending: Mending,
+        (mark, end): (&Mark, &ScanPosition),
+    ) -> Result<Overlay> {
         let overlay = overlay_of(&self.aside, &self.settings.temp_dir)?;
         let mut find = overlay.finder();
         while mending.step((&self.partial, &self.aside), |name| find(&self.client.id(name)))? {
-            self.save(Stage::Mending(mending))?;
+            self.save(Stage::Mending(mending, mark.clone(), end.clone()))?;
         }
+        drop(find);
         self.lines = mending.finish(&mut self.partial)?;
+        Ok(overlay)
+    }
+
+    /// Adds their lines. Returns how many damaged lists it has left out.
+    fn add_aside(&mut self, overlay: &Overlay) -> Result<u64> {
         let (mut lists, mut damaged) = (LongLists::new(&self.settings)?, 0);
         for record in overlay.records() {
             match record?.into_whole() {

@@ -109,16 +109,17 @@ impl<'a> Wanted<'a> {
             Ok(is_wanted)
         };
         let skipped = if will_compare {
-            let (table, skipped) = wanted.tabulate(&picks, &mut keys)?;
-            _ = wanted.table.set(table);
-            skipped
+            wanted.tabulate(&picks, &mut keys).map(|(table, skipped)| {
+                _ = wanted.table.set(table);
+                skipped
+            })
         } else {
             backup.read((&picks, |_| Ok(())), |()| {
                 keys += 1;
                 Ok(())
-            })?
+            })
         };
-        Skipped::default().add(skipped);
+        Skipped::default().add(skipped?);
         Ok(Self { keys, expired: Expired(expired.into_inner()), ..wanted })
     }
 
