@@ -38,7 +38,7 @@ After a wave, the next waits up to 1 ms for as many commands as were answered. A
 - **An unknown outcome does not end its wave.** The caller gets `UNKNOWN` in time. Before its next command, the gateway resolves the transaction, or settles the key without ending other connections' writes. That holds even for a command that was sent after the error,
   since nothing in the bytes tells the two apart. If the doubt can never be ended, the connection closes.
 - **A transaction that was not applied is halved** until the command at fault runs alone. That one rule covers quotas, size limits, damaged records, rights, cutoffs, a client that sheds load and a script that strays. Each success lets waves grow by a quarter again.
-- **A write that times out or meets overload** refuses the later writes, until its error is written and the input is empty. So does a request that found no memory, and [any other failure](bugs/write-follows-a-refused-one.md) that is not the write's own fault. A failed read refuses nothing, since no command behind it could have depended on its reply.
+- **A write that times out or meets overload** refuses the later writes, [for as long as the connection lasts](failed-pipelines.md). So does a request that found no memory, and [any other failure](bugs/write-follows-a-refused-one.md) that is not the write's own fault. [A failed read](bugs/delete-follows-its-failed-read.md) refuses only the writes of its keys.
 - **A wave ends when its first command must.** So it takes no write that has less patience than that, and no unnamed `EXEC` unless it began with one. Cutting at every change of kind would have split ioredis's waves into single commands.
 
 ## Reads of hot keys

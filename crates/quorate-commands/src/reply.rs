@@ -87,7 +87,8 @@ impl Reply {
         Self::Error(format!("{PAST_LIMIT}{message}"))
     }
 
-    pub(crate) fn is_past_limit(&self) -> bool {
+    /// Whether it is the error for a limit that Redis lacks.
+    pub fn is_past_limit(&self) -> bool {
         matches!(self, Self::Error(text) if text.starts_with(PAST_LIMIT))
             || *self == crate::too_distant()
     }

@@ -160,7 +160,7 @@ impl Batch {
                     // An overwrite is not shown the content, so the steps behind a refused one can't use it.
                     break;
                 } else if has_refused && !action.is_read() {
-                    // Only its connection knows whether it may follow a write that has failed.
+                    // Only its connection knows whether it may follow a command that has failed.
                     break;
                 }
                 // This run will not count, and each search would stop at the same page.
@@ -190,6 +190,8 @@ impl Batch {
                 let is_enough = action.is_for_lists()
                     && (cell.size() > LIST_BYTES
                         || reply.is_lack_of_pages() && cell.pages.bytes() > LIST_BYTES);
+                has_refused |=
+                    action.is_read() && reply.is_past_limit() && !reply.is_lack_of_pages();
                 replies.push(Ok(reply));
                 has_stored |= cell.is_written;
                 if std::mem::take(&mut cell.is_written) || *action == Action::Settle {

@@ -21,7 +21,7 @@ use crate::command::Plan;
 use crate::deadlines::{Arrival, Deadlines};
 use crate::guesses::Source;
 use crate::heartbeat::{Left, Waits, Watch};
-use crate::input::Input;
+use crate::input::{Input, READ_BYTES};
 use crate::lanes::Lanes;
 use crate::library::Library;
 use crate::limits::{
@@ -183,7 +183,7 @@ struct Connection<'a, T, S: Store> {
     input: Input,
     /// The input since the last request. The next one keeps it in memory, blank lines and all.
     consumed: usize,
-    /// Whether more input came with the last request.
+    /// Whether more input may have come with the last request.
     has_more: bool,
     output: Output,
     /// Lasts while the connection waits for its peer to log in, end a request or take a reply.
@@ -244,7 +244,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         }
         let unanswered = self.pipeline.lanes.steps.len();
         let made_room = self.run(cx, arrival)?;
-        if self.pipeline.lanes.is_retired() && self.pipeline.lanes.steps.len() < unanswered {
+        if self.is_worn() && self.pipeline.lanes.steps.len() < unanswered {
             cx.waker().wake_by_ref();
         }
         if self.pipeline.is_cut() || verdict == Verdict::Close {
@@ -292,15 +292,22 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         Poll::Pending
     }
 
+    /// Whether its peer should get a new connection. A library that hides refusals does so after a failed read too.
+    fn is_worn(&self) -> bool {
+        let lanes = &self.pipeline.lanes;
+        lanes.is_retired() || self.session.library == Library::Silent && lanes.has_unread_keys()
+    }
+
     fn poll_retirement(&mut self, cx: &mut Context, now: Instant, has_input: bool) -> Verdict {
-        if !self.pipeline.lanes.is_retired() || self.session.ended {
+        if !self.is_worn() || self.session.ended {
             return Verdict::Serve;
         }
+        let is_retired = self.pipeline.lanes.is_retired();
         let activity = Activity {
             library: self.session.library,
             timeout: self.shared.timeout,
             last_request: self.last_request.0,
-            last_shared: self.pipeline.lanes.deadlines.last_shared,
+            last_shared: self.pipeline.lanes.deadlines.last_shared.filter(|_| is_retired),
             owes_reply: !self.pipeline.is_empty(),
             is_in_doubt: self.pipeline.lanes.is_in_doubt(),
             is_wanted: self.pipeline.lanes.is_wanted(),
@@ -480,7 +487,9 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
             }
         };
         self.pipeline.lanes.deadlines.library = self.session.library;
-        let had_more = std::mem::replace(&mut self.has_more, !self.input.buffer.is_empty());
+        // A long request is read only up to its end.
+        let has_more = !self.input.buffer.is_empty() || size >= READ_BYTES;
+        let had_more = std::mem::replace(&mut self.has_more, has_more);
         self.last_request = (arrival.read, plan.as_ref().is_some_and(|it| it.work.is_ok()));
         if let Some(plan) = plan {
             let request = Request {

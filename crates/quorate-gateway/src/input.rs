@@ -16,7 +16,7 @@ use crate::order::{Received, Sender};
 use crate::resp::Parser;
 
 /// The buffer's usual size, and the most in one part of the backlog.
-const READ_BYTES: usize = 16 << 10;
+pub(crate) const READ_BYTES: usize = 16 << 10;
 /// What the backlog spends on each part, with room to grow.
 const PART_OVERHEAD: usize = 2 * size_of::<(BytesMut, Received)>();
 /// The buffer for a long word grows by this factor whenever it is full, so a length that is only

@@ -11,6 +11,7 @@ mod quotas;
 mod remedies;
 mod restarts;
 mod sequence;
+mod unread;
 mod waits;
 mod waves;
 mod wide;
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 
 use self::fences::Fences;
 use self::sequence::Sequence;
+use self::unread::UNREAD;
 use self::waves::Waves;
 use self::wide::Turn;
 use crate::action::{Action, Method};
@@ -74,6 +76,8 @@ pub(crate) struct Lanes<S: Store> {
     /// Absent if commands on different keys may take effect in any order.
     sequence: Option<Sequence>,
     fences: Fences,
+    /// The keys whose reads have failed.
+    unread: Fences,
     waves: Waves,
     /// Whether any call has succeeded.
     has_timed_call: bool,
@@ -123,6 +127,7 @@ impl<S: Store> Lanes<S> {
             sender,
             sequence: is_ordered.then(Sequence::default),
             fences,
+            unread: Fences::default(),
             waves,
             has_timed_call: false,
             unsettled,
@@ -169,6 +174,9 @@ impl<S: Store> Lanes<S> {
             }
             Ok(Work::Call(call)) => self.join(call, 0, received),
         };
+        if terms.is_patient {
+            self.make_reads_patient();
+        }
         let step = Step { slot, terms, received, missing: 0, run: None, task };
         if let Some(sequence) = self.sequence.as_mut().filter(|_| !step.has_ended()) {
             sequence.note_arrival();
@@ -330,8 +338,10 @@ impl<S: Store> Lanes<S> {
             Some(NO_MEMORY)
         } else if self.limit(id) <= start.hurried {
             Some(EXPIRED)
+        } else if self.is_halted(id) {
+            Some(if self.is_retired() { RETIRED } else { HALTED })
         } else {
-            self.is_halted(id).then(|| if self.is_retired() { RETIRED } else { HALTED })
+            self.follows_failed_read(id).then_some(UNREAD)
         }
     }
 
@@ -567,6 +577,7 @@ impl<S: Store> Lanes<S> {
         if outcome.as_ref().is_err_and(|failure| self.restarts(id, failure)) {
             return;
         }
+        self.note_read(id, &outcome);
         let (step, end) = (&self.steps[id], self.steps.ids().end);
         let next = step.next().first().map(|next| &self.steps[*next]);
         // Calls take turns, and so do the keys of an ordered pipeline. It may then need more than one timeout.
@@ -635,6 +646,9 @@ impl<S: Store> Lanes<S> {
     /// Notes that the peer has been sent every reply so far, and that all of its input has been read.
     pub(crate) fn caught_up(&mut self) {
         self.fences.lift(self.steps.ids());
+        if !self.sequence.as_ref().is_some_and(Sequence::pipelines) {
+            self.unread.lift(self.steps.ids());
+        }
         self.sequence.iter_mut().for_each(|it| it.caught_up(self.steps.ids()));
     }
 

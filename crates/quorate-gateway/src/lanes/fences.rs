@@ -1,5 +1,5 @@
 //! The keys of an unordered connection that have a write which may yet take effect. That could overtake the commands
-//! that were sent before the peer knew of it, so those are refused.
+//! that were sent before the peer knew of it, so those are refused. Any connection has others for its `unread` keys.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -12,9 +12,12 @@ use crate::steps::StepId;
 #[derive(Clone, Default)]
 pub(super) struct Fences(HashMap<u64, Fence>);
 
+/// In place of a hash, it stands for every key.
+const ALL: u64 = 0;
+
 #[derive(Clone, Copy)]
 struct Fence {
-    /// The step of the write.
+    /// The step that has raised it.
     write: StepId,
     /// It holds the steps before this one.
     until: StepId,
@@ -33,8 +36,16 @@ impl Fences {
         self.0.insert(self.0.hasher().hash_one(key), Fence { write, until: StepId::MAX });
     }
 
+    /// Replaces the fences by one around every key, if there are more than `most`.
+    pub(super) fn widen_past(&mut self, most: usize, write: StepId) {
+        if self.0.len() > most {
+            self.0 = HashMap::from_iter([(ALL, Fence { write, until: StepId::MAX })]);
+        }
+    }
+
     pub(super) fn hold(&self, key: &[u8], step: StepId) -> bool {
-        self.0.get(&self.0.hasher().hash_one(key)).is_some_and(|fence| step < fence.until)
+        let holds = |hash| self.0.get(&hash).is_some_and(|fence: &Fence| step < fence.until);
+        holds(self.0.hasher().hash_one(key)) || holds(ALL)
     }
 
     pub(super) fn hold_any(&self, step: StepId) -> bool {

@@ -82,6 +82,10 @@ impl Sequence {
         self.pipelines |= running || first < self.told;
     }
 
+    pub(super) fn pipelines(&self) -> bool {
+        self.pipelines
+    }
+
     pub(super) fn note_write(&mut self) {
         self.is_wanted |= self.is_told;
     }

@@ -53,6 +53,7 @@ mod snapshots;
 mod stalls;
 mod transactions;
 mod turns;
+mod unread;
 mod users;
 mod waves;
 

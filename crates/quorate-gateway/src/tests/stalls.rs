@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
-use super::{Fate, Gateway, Peer, apply, each};
+use super::{Fate, Gateway, Peer, apply, each, request};
 use crate::limits::{DEFAULT_TIMEOUT, LONGEST_STALL};
 use crate::users::{Users, parse};
 
@@ -51,6 +51,32 @@ async fn a_write_that_has_waited_out_a_stall_replaces_no_later_one() {
     let replies: Vec<_> = replies.splitn(3, '|').collect();
     assert!(replies[0].starts_with("-NOTAPPLIED") && replies[1].starts_with(second), "{replies:?}");
     assert_eq!(replies[2], format!("*2|$3|new|{j}|"));
+}
+
+#[apply(both_modes)]
+async fn a_pipeline_of_large_values_waits_too() {
+    for length in [20_000, 30_000, 50_000, 200_000] {
+        let (gateway, mut peer) = stalled("ioredis", "").await;
+        gateway.state().usual_fate = Some(Fate::Outage);
+        for key in ["a", "b", "c"] {
+            peer.send(request(&["SET", key, &"v".repeat(length)])).await;
+        }
+        peer.send("SET d 1\n").await;
+        sleep(STALL).await;
+        gateway.state().usual_fate = None;
+        assert_eq!(peer.first_lines(4).await, ["+OK"; 4], "{length}");
+    }
+}
+
+#[apply(both_modes)]
+async fn the_reads_ahead_of_a_write_wait_with_it() {
+    let (gateway, mut peer) = stalled("ioredis", "").await;
+    gateway.fill(2, 1);
+    gateway.state().usual_fate = Some(Fate::Outage);
+    peer.send("GET 0\nEXISTS 0 1\nDEL 0\nSTRLEN 1\nDEL 1\n").await;
+    sleep(STALL).await;
+    gateway.state().usual_fate = None;
+    assert_eq!(peer.first_lines(5).await, ["$1", ":2", ":1", ":1", ":1"]);
 }
 
 /// Its library raises nothing.

@@ -1,0 +1,54 @@
+//! Keeps a write from destroying what a failed read of its pipeline has not shown, as in `LRANGE` and then `LTRIM`.
+//!
+//! In Redis that read can't fail. Writes of other keys go on, so that one caller's failed read does not retire the
+//! connection that it shares.
+
+use super::Lanes;
+use super::sequence::Sequence;
+use crate::limits::MAX_DEPTH;
+use crate::outcome::Outcome;
+use crate::steps::StepId;
+use crate::store::Store;
+
+pub(super) const UNREAD: &str = "an earlier read of this key in the pipeline has failed";
+
+impl<S: Store> Lanes<S> {
+    /// Notes the keys of a read that has failed where Redis's would not have.
+    pub(super) fn note_read(&mut self, id: StepId, outcome: &Outcome) {
+        let has_failed = match outcome {
+            Ok(reply) => reply.is_past_limit(),
+            Err(failure) => failure.halts(),
+        };
+        if has_failed && !self.steps[id].terms.may_write {
+            for (key, _) in self.steps[id].keys() {
+                self.unread.raise(key, id);
+                self.unread.widen_past(MAX_DEPTH, id);
+            }
+        }
+    }
+
+    /// Whether some key can be written only on a new connection.
+    pub(crate) fn has_unread_keys(&self) -> bool {
+        !self.unread.is_empty() && self.sequence.as_ref().is_some_and(Sequence::pipelines)
+    }
+
+    pub(super) fn follows_failed_read(&self, id: StepId) -> bool {
+        if self.unread.is_empty() || !self.steps[id].may_change() {
+            return false;
+        }
+        self.barriers.contains(&id) && self.unread.hold_any(id)
+            || self.steps[id].keys().any(|(key, _)| self.unread.hold(key, id))
+    }
+
+    /// Lets the reads just ahead of the next step wait out a stall, which that write could not do without them.
+    pub(super) fn make_reads_patient(&mut self) {
+        for id in self.steps.ids().rev() {
+            let step = &mut self.steps[id];
+            if step.terms.may_write || step.terms.is_patient || step.run.is_some() {
+                return;
+            }
+            // No other call can run again.
+            step.terms.is_patient = step.on_key().is_some() || step.transaction().is_some();
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! No write of a pipeline follows a failed read of its key.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{Fate, Gateway, apply, each, request};
+use crate::limits::MAX_DEPTH;
+
+const UNREAD: &str = "-NOTAPPLIED an earlier read of this key in the pipeline has failed|";
+
+#[apply(both_modes)]
+async fn a_delete_does_not_follow_its_failed_read() {
+    for read in ["GET 0", "MGET 0 1"] {
+        for delete in ["DEL 0", "DEL 0 1", "SET 0 new", "MULTI|DEL 0|EXEC"] {
+            let gateway = Gateway::new();
+            gateway.fill(2, 1);
+            gateway.script([Fate::Shed(10)]);
+            let replies = gateway.connect().ask(&format!("{read}|{delete}")).await;
+            assert!(replies.ends_with(UNREAD), "{read}, {delete}: {replies}");
+            assert_eq!(gateway.connect().ask("GET 0").await, "$1|v|");
+        }
+    }
+}
+
+/// The read goes alone, or rides on the update ahead of it.
+#[apply(both_modes)]
+async fn a_delete_does_not_follow_a_read_that_has_passed_a_limit() {
+    for ahead in ["", "HSET h other 1|"] {
+        let mut peer = Gateway::new().connect();
+        peer.send(request(&["HSET", "h", "f", &"v".repeat(900_000)])).await;
+        peer.replies().await;
+        let replies = peer.ask(&format!("{ahead}HMGET h{}|DEL h", " f".repeat(20))).await;
+        assert!(replies.ends_with(UNREAD), "{replies}");
+        assert_eq!(peer.ask("EXISTS h").await, ":1|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_does_not_however_late_it_comes_and_however_many_reads_have_failed() {
+    for reads in [2, 2 * MAX_DEPTH] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        gateway.state().usual_fate = Some(Fate::Outage);
+        peer.send(each("GET", reads)).await;
+        peer.first_lines(reads).await;
+        gateway.state().usual_fate = None;
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(peer.ask("DEL 0").await, UNREAD);
+    }
+}
+
+#[apply(both_modes)]
+async fn other_keys_and_callers_that_wait_for_each_reply_go_on() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::Shed(10)]);
+    assert_eq!(gateway.connect().ask("GET a|INCR b").await, "-NOTAPPLIED busy|:1|");
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Shed(10)]);
+    assert_eq!(peer.ask("GET a").await + &peer.ask("INCR a").await, "-NOTAPPLIED busy|:1|");
+}
+
+/// Its next write of the key would be refused, however much later that came.
+#[tokio::test(start_paused = true)]
+async fn a_library_that_hides_refusals_gets_a_new_connection_once_it_is_idle() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Shed(10)]);
+    peer.send("CLIENT SETINFO LIB-NAME ioredis\nGET a\nPING\n").await;
+    assert_eq!(peer.replies_until_closed().await, "+OK|-NOTAPPLIED busy|+PONG|");
+}
