@@ -102,6 +102,11 @@ class Link:
         self.last_error = ""
 
     def send(self, commands: Sequence[Command]) -> list[Reply]:
+        # As a pool does, it replaces a connection that the gateway has closed.
+        try:
+            self.connection.can_read()
+        except redis.ConnectionError:
+            self.connection.disconnect()
         try:
             self.connection.connect()
         except redis.ConnectionError:

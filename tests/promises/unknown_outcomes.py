@@ -58,6 +58,9 @@ class Client:
         """Sends one command for each key through any gateway. Returns the failures."""
         commands: list[Command] = [(name, key, *rest) for key in keys]
         replies = self.random.choice(self.links).send(commands) if keys else []
+        return self.record(step, keys, replies)
+
+    def record(self, step: str, keys: list[str], replies: list[Reply]) -> dict[str, Failure]:
         self.history += (Event(time.time(), key, step, reply) for key, reply in zip(keys, replies))
         return {key: reply for key, reply in zip(keys, replies) if isinstance(reply, Failure)}
 
@@ -123,13 +126,21 @@ def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> No
     holder, *others = [replica.process for replica in cluster.replicas]
     # After this the members can promise for a while without their disks.
     client.insist("settle", "SETTLE", keys)
-    for other in others:
-        other.crash_at_next_write()
-    with ThreadPoolExecutor(1) as background:
-        sent = background.submit(client.send, "add", "INCRBY", keys, 1)
+    # A pipeline would be one transaction, so each increment has a connection of its own.
+    gateway = cluster.gateways[0]
+    links = [Link(gateway) for _ in keys]
+    require(all(link.succeeds([("PING",)]) for link in links), "the gateway is down")
+    with ThreadPoolExecutor(len(keys)) as threads:
+        # The gateway then reads them all at once.
+        with paused([gateway]):
+            sent = [threads.submit(it.send, [("INCRBY", key, 1)]) for it, key in zip(links, keys)]
+            time.sleep(0.1)
+            for other in others:
+                other.crash_at_next_write()
         wait_until("three members have crashed", lambda: all(it.has_ended() for it in others))
-        cluster.gateways[0].restart()
-    unknown = [key for key, failure in sent.result().items() if failure is Failure.UNKNOWN]
+        gateway.restart()
+    failed = client.record("add", keys, [each.result()[0] for each in sent])
+    unknown = [key for key, failure in failed.items() if failure is Failure.UNKNOWN]
     with paused([holder]):
         for other in others:
             other.kill()
@@ -142,8 +153,7 @@ def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> No
 
 
 def check_stranded(binaries: Path, place: Path, settle: str) -> list[str]:
-    # An ordered pipeline is one transaction, which would strand no increment.
-    options = ["--faults", "1", "--liars", "0", "--gateways", "1", "--unordered-pipelines"]
+    options = ["--faults", "1", "--liars", "0", "--gateways", "1"]
     with directory(binaries, place) as root, running(binaries, root, *options) as cluster:
         client = Client(cluster, 0, "stranded", 0)
         for keys in client.blocks[:STRANDED_BLOCKS]:
