@@ -25,7 +25,7 @@ Their tests are `a_script_finds_no_key_alive_whose_deadline_is_before_its_time` 
 
 ## The stored time
 
-A version that a script wrote after reading `TIME` has eight more bytes. They are a third form of the field that held the annotation, whose first two forms are byte for byte as before. Another write carries the time along for two seconds, and then drops it.
+A version that a script wrote after reading `TIME` has eight more bytes. They are a third form of the field that held the annotation, whose first two forms are byte for byte as before. Other writes carry the time along. They used to drop it after two seconds, [which trusted the writer's clock](bugs/fast-writer-drops-a-scripts-time.md).
 
 | Option | Verdict |
 |---|---|

@@ -9,7 +9,7 @@ use crate::envelope::Content;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::record::Id;
-use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, CLOCK_TOLERANCE, Times};
+use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, Times};
 use quorate_protocol::time::Micros;
 
 /// The most keys that an intent lists as read without a lock.
@@ -144,8 +144,8 @@ impl Version {
         let annotation = if annotation.is_empty() { self.annotation.clone() } else { annotation };
         let deadline = content.as_ref().and_then(|content| content.deadline);
         let is_deadline_shared = self.is_deadline_shared && deadline == self.deadline();
-        let is_recent = |time: &Micros| ballot.counter < time.saturating_add(CLOCK_TOLERANCE);
-        let script_time = script_time.or(self.script_time.filter(is_recent));
+        // A ballot follows its writer's clock, which may be fast, so it can't show that this time has passed.
+        let script_time = script_time.or(self.script_time);
         Self { stamp, content, annotation, is_deadline_shared, script_time }
     }
 }

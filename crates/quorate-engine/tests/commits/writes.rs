@@ -109,8 +109,8 @@ fn a_tombstone_keeps_no_horizon_above_its_ballot() {
 }
 
 #[test]
-fn a_scripts_time_outlasts_other_writes_only_while_a_clock_may_be_behind_it() {
+fn a_scripts_time_outlasts_other_writes_whatever_their_clocks_show() {
     let timed = deleted(1).changed(at(2), Change { script_time: Some(5), ..change("v", None) });
     let after = |counter| timed.changed(at(counter), Change::default()).script_time;
-    assert_eq!([timed.script_time, after(1_000_000), after(3_000_000)], [Some(5), Some(5), None]);
+    assert_eq!([timed.script_time, after(1_000_000), after(3_000_000)], [Some(5); 3]);
 }
