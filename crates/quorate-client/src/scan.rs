@@ -223,6 +223,20 @@ impl Scan {
         self
     }
 
+    /// What the scan gives next, of about so many keys that it `reads` from now on. None is left read ahead, so a
+    /// caller that pauses between pages is shown no key as it was before the pause.
+    #[doc(hidden)]
+    pub fn page(
+        &mut self,
+        reads: usize,
+    ) -> impl Stream<Item = Option<Result<Entry, Error>>> + Unpin {
+        self.0.allow(reads);
+        futures_util::stream::poll_fn(|context| match self.0.poll_next(context) {
+            Poll::Pending if self.0.is_spent() => Poll::Ready(None),
+            polled => polled.map(Some),
+        })
+    }
+
     /// The id of the last entry that it gave.
     #[doc(hidden)]
     pub fn last_id(&self) -> Option<Id> {

@@ -217,16 +217,21 @@ async fn scan(
         return Ok(Reply::error(UNKNOWN_CURSOR));
     };
     let (mut scan, mut names) = (idle.unwrap_or_else(|| open(client, position)), Vec::new());
-    let mut is_finished = false;
-    for _ in 0..count {
-        tokio::task::consume_budget().await;
-        let Ok(entry) = timeout_at(stop, scan.next()).await else { break };
-        // After an error the cursor is still good, and its page can be asked for again.
-        let entry = entry.transpose()?;
-        is_finished = entry.is_none();
-        names.extend(entry.and_then(|entry| filter.admit(entry)));
-        if is_finished || Instant::now() >= stop {
-            break;
+    let (mut is_finished, mut live) = (false, 0);
+    // Dead keys count among the reads of a page, so it may take several to come to enough live ones.
+    'pages: while live < count - count / 8 && !is_finished {
+        let mut page = scan.page(count - live);
+        while !is_finished {
+            tokio::task::consume_budget().await;
+            let Ok(next) = timeout_at(stop, page.next()).await else { break 'pages };
+            let Some(entry) = next else { break };
+            // After an error the cursor is still good, and its page can be asked for again.
+            let entry = entry.transpose()?;
+            (is_finished, live) = (entry.is_none(), live + 1);
+            names.extend(entry.and_then(|entry| filter.admit(entry)));
+            if Instant::now() >= stop {
+                break 'pages;
+            }
         }
     }
     let next = if is_finished { 0 } else { cursors.suspend(scan, cursor, clients) };

@@ -101,6 +101,8 @@ struct Limits {
     /// How many reads have begun. Each has its number, so that those which have been given up can be told.
     begun: u64,
     is_hurried: bool,
+    /// How many more reads may begin.
+    allowed: usize,
 }
 
 type Read = Result<Option<Entry>, Error>;
@@ -160,6 +162,7 @@ impl<R: Lists> Scan<R> {
                 largest: MAX_VALUE,
                 begun: 0,
                 is_hurried: false,
+                allowed: usize::MAX,
             },
         };
         Self { parts: (0..count).map(part).collect(), turn: 0, skipped: None }
@@ -178,6 +181,25 @@ impl<R: Lists> Scan<R> {
     /// Gives it a [hurried](Window::hurried) window.
     pub fn hurry(&mut self) {
         self.parts.iter_mut().for_each(|part| part.limits.is_hurried = true);
+    }
+
+    /// Has it read about so many more keys, and then stay pending, with nothing read ahead. Each later entry is read
+    /// after this call.
+    pub fn allow(&mut self, reads: usize) {
+        let count = self.parts.iter().filter(|part| !part.has_ended()).count();
+        for part in &mut self.parts {
+            part.limits.allowed = reads.div_ceil(count.max(1));
+            part.group.iter_mut().for_each(Group::forget_reads);
+        }
+    }
+
+    /// Whether it has given all that it was [allowed](Self::allow) to read.
+    pub fn is_spent(&self) -> bool {
+        let is_reading =
+            |part: &Part<R>| part.group.as_ref().is_some_and(|it| !it.reads.is_empty());
+        self.parts
+            .iter()
+            .all(|part| part.has_ended() || part.limits.allowed == 0 && !is_reading(part))
     }
 
     /// How many records it has left out.
@@ -211,6 +233,10 @@ impl<R: Lists> Scan<R> {
 }
 
 impl<R: Lists> Part<R> {
+    fn has_ended(&self) -> bool {
+        self.group.is_none() && self.position.remaining().count() == 0
+    }
+
     fn position(&self) -> ScanPosition {
         match &self.group {
             Some(Group { slots, last: Some(last), .. }) => self.position.past(slots, *last),
@@ -260,8 +286,7 @@ impl<R: Lists> Part<R> {
                         (entry, *skipped) = (Ok(None), *skipped + 1);
                     }
                     let entry = entry.inspect_err(|_| {
-                        group.reads.clear();
-                        (group.finished, group.held) = (0, 0);
+                        group.forget_reads();
                         if limits.purpose != Purpose::Read {
                             group.window.write_failed();
                         }
@@ -307,6 +332,12 @@ fn weight(read: &Read) -> usize {
 }
 
 impl<R: Lists> Group<R> {
+    /// Their keys are read again.
+    fn forget_reads(&mut self) {
+        self.reads.clear();
+        (self.finished, self.held) = (0, 0);
+    }
+
     /// Takes what the listing has ready, until it has `count` ids that `position` has not passed.
     fn take_ids(
         &mut self,
@@ -337,7 +368,7 @@ impl<R: Lists> Group<R> {
         limits: &mut Limits,
         context: &mut Context<'_>,
     ) -> Poll<Step> {
-        let Limits { purpose, reads, bytes, largest, begun, .. } = limits;
+        let Limits { purpose, reads, bytes, largest, begun, allowed, .. } = limits;
         loop {
             if let Some(Reading::Finished(read)) =
                 self.reads.pop_front_if(|it| matches!(it, Reading::Finished(_)))
@@ -356,14 +387,14 @@ impl<R: Lists> Group<R> {
                 return if self.listing.is_some() { Poll::Pending } else { Poll::Ready(Step::End) };
             }
             let now = runtime.now();
-            for index in self.reads.len()..ahead.min(self.ids.len()) {
+            for index in (self.reads.len()..ahead.min(self.ids.len())).take(*allowed) {
                 let operation = match purpose {
                     Purpose::Read => Call::Get,
                     Purpose::Reencrypt(era) => reencrypt(*era).into(),
                 };
                 runtime.begin(*begun, self.ids[index], operation);
                 self.reads.push_back(Reading::Since(now));
-                *begun += 1;
+                (*begun, *allowed) = (*begun + 1, *allowed - 1);
             }
             let (number, read) = ready!(runtime.poll_ended(context));
             let Some(index) = self.reads.len().checked_sub((*begun - number) as usize) else {

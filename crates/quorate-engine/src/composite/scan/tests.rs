@@ -42,6 +42,7 @@ impl Lists for Expired {
 #[test]
 fn values_that_have_expired_keep_the_window_small() {
     let limits = Limits {
+        allowed: usize::MAX,
         purpose: Purpose::Read,
         reads: 1000,
         bytes: MAX_BYTES,

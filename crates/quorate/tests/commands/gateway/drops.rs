@@ -46,3 +46,23 @@ fn a_deleted_key_leaves_no_record_even_through_a_rotation() {
     let mut all = usage["namespaces"].as_array().unwrap().iter();
     assert!(all.all(|it| it["namespace"] != namespace || it["keys"] == 0), "{usage}");
 }
+
+#[test]
+fn a_page_of_a_scan_names_no_key_that_was_deleted_before_it() {
+    let dev = Dev::start("--groups 2 --gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    let mut peer = super::Peer::connect(gateway.address);
+    let keys = |after| String::from_iter((0..5000).map(|key| format!(" {key}{after}")));
+    peer.send_words(&format!("MSET{}", keys(" 1")));
+    assert_eq!([peer.reply(), peer.ask("SCAN 0")], ["+OK", "*2"]);
+    let (mut cursor, count) = (peer.reply(), peer.reply());
+    (0..count[1..].parse().unwrap()).for_each(|_: usize| drop(peer.reply()));
+    assert_ne!(cursor, "0");
+    peer.send_words(&format!("DEL{}", keys("")));
+    assert_eq!(peer.reply(), ":5000");
+    while cursor != "0" {
+        assert_eq!(peer.ask(&format!("SCAN {cursor}")), "*2");
+        cursor = peer.reply();
+        assert_eq!(peer.reply(), "*0");
+    }
+}
