@@ -190,7 +190,9 @@ impl Cell {
         self.string()?;
         if length > MAX_VALUE {
             self.has_overflowed = true;
-            return Err(Reply::error("string exceeds maximum allowed size (proto-max-bulk-len)"));
+            let cause = "string exceeds maximum allowed size (proto-max-bulk-len)";
+            let is_past_redis = length > 512 << 20;
+            return Err(if is_past_redis { Reply::error(cause) } else { Reply::past_limit(cause) });
         }
         let mut bytes = self.held.take().map_or_else(Vec::new, |held| held.bytes.into());
         bytes.resize(length.max(bytes.len()), 0);

@@ -479,7 +479,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
                 if matches!(excess, Excess::Request(room) if room < MAX_REQUEST) {
                     self.pipeline.note_shed();
                 }
-                (refusal(self.session.refuse(Reply::error(excess))), 0)
+                (refusal(self.session.refuse_unread(excess)), 0)
             }
             Err(violation) => {
                 self.session.ended = true;

@@ -90,6 +90,16 @@ impl Library {
         }
     }
 
+    /// The same for an `ERR` of a limit that Redis lacks.
+    pub(crate) fn past_limit(self, protocol: Protocol, error: Reply) -> Reply {
+        match &error {
+            Reply::Error(text) if let Some(cause) = text.strip_prefix("ERR ") => {
+                self.unsupported(protocol, cause)
+            }
+            _ => error,
+        }
+    }
+
     /// How it is sent the `reply` to an `EXEC` of so many `commands`.
     pub(crate) fn exec_reply(self, commands: usize, reply: Reply) -> Reply {
         match (self, reply) {

@@ -18,7 +18,7 @@ use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::receipt::Receipt;
-use crate::resp::{Protocol, Reply, integer, ping, quote, unknown_subcommand};
+use crate::resp::{Excess, Protocol, Reply, integer, ping, quote, unknown_subcommand};
 use crate::scripts::{Compiler, Eval, Form, Scripts, Sent, no_script, split_keys};
 use crate::transaction::Transaction;
 use crate::users::{self, DEFAULT_USER, Login, NOPERM, Rights, Users};
@@ -153,6 +153,14 @@ impl Session {
         error
     }
 
+    /// Refuses a request that is too large to be read. The manual gives `ERR` for a value past its limit.
+    pub(crate) fn refuse_unread(&mut self, excess: Excess) -> Reply {
+        self.refuse(match excess {
+            Excess::Words(_) => self.library.unsupported(self.protocol, excess),
+            Excess::Word(_) | Excess::Request(_) => Reply::error(excess),
+        })
+    }
+
     /// Whether a close would lose a `WATCH` or a `MULTI`.
     pub(crate) fn is_amid_transaction(&self) -> bool {
         self.in_transaction || self.transaction.has_watch()
@@ -211,7 +219,8 @@ impl Session {
             });
         }
         if let Handler::Data(spec) = command.handler {
-            self.pop = Pop::of(spec, arguments)?;
+            let pop = Pop::of(spec, arguments);
+            self.pop = pop.map_err(|error| self.library.past_limit(self.protocol, error))?;
         }
         if self.pop.is_some() { Err(Reply::Null) } else { self.work(command, arguments) }
     }
@@ -262,6 +271,9 @@ impl Session {
     fn work<'a>(&mut self, command: &Command, arguments: &'a [Bytes]) -> Result<Work<'a>, Reply> {
         let each =
             |keys, action, gather| check_keys(keys).map(|()| Work::Each { keys, action, gather });
+        let (library, protocol) = (self.library, self.protocol);
+        let transact = |it: Transaction| Work::Call(Call::Transact(it.into()));
+        let past_limit = |error| library.past_limit(protocol, error);
         match &command.handler {
             Handler::Local => Err(self.answer(command.name, arguments)),
             Handler::Session if command.name == "exec" => {
@@ -273,10 +285,12 @@ impl Session {
             }
             Handler::Session => self.begin(command.name, arguments).map(Work::Call),
             Handler::Script(form) => Transaction::of_script(self.parse_script(*form, arguments)?)
-                .map(|it| Work::Call(Call::Transact(it.into()))),
+                .map(transact)
+                .map_err(past_limit),
             Handler::Scripted => {
                 Transaction::of_script(self.scripts.calling(command.name, arguments))
-                    .map(|it| Work::Call(Call::Transact(it.into())))
+                    .map(transact)
+                    .map_err(past_limit)
             }
             Handler::List => {
                 let rights = self.login().rights().clone();
@@ -296,8 +310,9 @@ impl Session {
                     {
                         Ok(Work::Each { keys, action: Action::Apply(action), gather })
                     }
-                    (keys, effect) => Transaction::bare(&keys, effect)
-                        .map(|it| Work::Call(Call::Transact(it.into()))),
+                    (keys, effect) => {
+                        Transaction::bare(&keys, effect).map(transact).map_err(past_limit)
+                    }
                 }
             }
         }

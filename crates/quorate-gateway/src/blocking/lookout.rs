@@ -28,6 +28,8 @@ use crate::store::{Operation, Queue, Store};
 pub(super) const PERIOD: Duration = Duration::from_millis(80);
 /// With more keys than this they take turns, and waiters wake later.
 const MOST_READS: usize = 4096;
+/// A try that takes an element can need so many rounds, where a read needs one.
+const ROUNDS: u32 = 6;
 const NO_SOURCE: usize = usize::MAX;
 
 /// What a gateway's waiters share.
@@ -52,10 +54,14 @@ struct Line {
     waiters: BTreeMap<u64, (Arc<Bell>, usize)>,
     /// Whether its last read has woken any of them.
     is_moving: bool,
+    /// How long a try may take, to judge by its last read.
+    try_time: Duration,
 }
 
 struct Bell {
     wait: Wait,
+    /// When its timeout passes.
+    ends: Option<Instant>,
     /// The first of its sources that has been seen to have an element for it.
     source: AtomicUsize,
     task: AtomicWaker,
@@ -77,10 +83,11 @@ impl Lookout {
     /// A read may take `timeout`.
     pub(super) fn enter<S: Store>(
         self: &Arc<Self>,
-        (sources, wait): (Vec<Bytes>, Wait),
+        (sources, wait, ends): (Vec<Bytes>, Wait, Option<Instant>),
         (store, timeout): (&S, Duration),
     ) -> Waiter {
-        let bell = Arc::new(Bell { wait, source: NO_SOURCE.into(), task: AtomicWaker::new() });
+        let bell =
+            Arc::new(Bell { wait, ends, source: NO_SOURCE.into(), task: AtomicWaker::new() });
         let State { lines, due, tickets } = &mut *self.state();
         let ticket = std::mem::replace(tickets, *tickets + 1);
         if lines.is_empty() {
@@ -107,7 +114,7 @@ impl Lookout {
     async fn run(self: Arc<Self>, mut queue: impl Queue, timeout: Duration) {
         let mut ticks = interval_at(Instant::now() + PERIOD, PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut reads, mut ended) = (Slab::<Bytes>::new(), Default::default());
+        let (mut reads, mut ended) = (Slab::<(Bytes, Instant)>::new(), Default::default());
         std::future::poll_fn(|cx| {
             while ticks.poll_tick(cx).is_ready() {
                 let (State { lines, due, .. }, deadline) =
@@ -119,7 +126,7 @@ impl Lookout {
                         lines.remove(&key);
                     } else {
                         queue.push(reads.vacant_key() as u64, &key, Operation::Get, deadline);
-                        reads.insert(key);
+                        reads.insert((key, Instant::now()));
                     }
                 }
                 if lines.is_empty() {
@@ -129,8 +136,8 @@ impl Lookout {
             queue.poll(cx.waker(), &mut ended);
             let mut state = self.state();
             for (tag, found) in ended.drain(..) {
-                let key = reads.remove(tag as usize);
-                state.lines.get_mut(&key).expect("it is being read").ring(found);
+                let (key, began) = reads.remove(tag as usize);
+                state.lines.get_mut(&key).expect("it is being read").ring(found, began.elapsed());
                 state.due.push_back(key);
             }
             Poll::Pending
@@ -146,16 +153,23 @@ impl Lookout {
 impl Line {
     /// Wakes the first waiters of a key. Their tries may run in any order, so it wakes together only those who can all
     /// have as many elements as they ask for.
-    fn ring(&mut self, found: Found) {
-        self.is_moving = false;
+    ///
+    /// It passes over those whose timeouts would end during their tries. Their libraries may have left by then, and the
+    /// elements would be lost.
+    fn ring(&mut self, found: Found, read_time: Duration) {
+        (self.is_moving, self.try_time) = (false, ROUNDS * read_time);
         let (kind, mut left) = match found {
             Ok(Done::Value(Some(value), _)) => (Some(value.kind), elements(value)),
             // A fault that will not pass, such as a revoked credential, must reach the callers.
             Err(failure) if !failure.is_transient() => (None, usize::MAX),
             _ => return,
         };
-        let line =
-            self.waiters.values().filter(|(bell, _)| kind.is_none_or(|it| it == bell.wait.kind));
+        let answered = Instant::now() + self.try_time;
+        let line = self.waiters.values().filter(|(bell, _)| {
+            kind.is_none_or(|it| {
+                it == bell.wait.kind && bell.ends.is_none_or(|ends| answered < ends)
+            })
+        });
         for (ahead, (bell, place)) in line.enumerate() {
             if ahead > 0 && bell.wait.count > left {
                 break;
@@ -187,10 +201,11 @@ impl Waiter {
         Some(self.bell.source.load(SeqCst)).filter(|place| *place != NO_SOURCE)
     }
 
-    /// Whether those ahead of it are being given elements.
-    pub(super) fn is_in_moving_line(&self) -> bool {
-        let lines = &self.lookout.state().lines;
-        self.sources.iter().any(|key| lines[key].is_moving)
+    /// Whether those ahead of it are being given elements, and it has the time to try after their next turn.
+    pub(super) fn may_let_others_go(&self) -> bool {
+        let (lines, next_turn) = (&self.lookout.state().lines, Instant::now() + PERIOD);
+        let has_time = |line: &Line| self.bell.ends.is_none_or(|it| next_turn + line.try_time < it);
+        self.sources.iter().map(|key| &lines[key]).any(|line| line.is_moving && has_time(line))
     }
 
     /// Call it after a try that has found nothing.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use quorate_commands::{Spec, Wait};
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::lookout::{Lookout, PERIOD, Waiter};
 use crate::resp::Reply;
@@ -23,6 +23,8 @@ pub(crate) struct Pop {
     pub(crate) spec: &'static Spec,
     arguments: Vec<Bytes>,
     wait: Wait,
+    /// Absent until its turn has come on its connection. Its timeout counts from then.
+    began: Option<Instant>,
     /// Absent until it begins to wait.
     waiting: Option<Waiting>,
     /// The memory that it takes.
@@ -58,7 +60,7 @@ impl Pop {
         // A word is a slice of the input, all of which it would keep in memory.
         let arguments = Vec::from_iter(arguments.iter().map(|word| Bytes::copy_from_slice(word)));
         let bytes = wait.sources * SOURCE_BYTES + arguments.iter().map(Bytes::len).sum::<usize>();
-        Ok(Some(Box::new(Self { spec, arguments, wait, waiting: None, bytes })))
+        Ok(Some(Box::new(Self { spec, arguments, wait, began: None, waiting: None, bytes })))
     }
 
     /// Call it while no try is running, and say whether the last one has just `found_nothing`.
@@ -68,16 +70,18 @@ impl Pop {
         found_nothing: bool,
         means: Means<S>,
     ) -> Poll<Step> {
+        let began = *self.began.get_or_insert_with(Instant::now);
         if self.waiting.is_none() {
             let keys = self.spec.keys_of(&self.arguments).expect("it has a wait");
             let ((lookout, store, timeout), sources) = (means, &keys[..self.wait.sources]);
             if !found_nothing && !lookout.has_sleepers(sources) {
                 return Poll::Ready(Step::Try(self.arguments.clone(), false));
             }
+            let ends = self.wait.timeout.and_then(|timeout| began.checked_add(timeout));
             self.waiting = Some(Waiting {
-                waiter: lookout.enter((sources.into(), self.wait), (store, timeout)),
+                waiter: lookout.enter((sources.into(), self.wait, ends), (store, timeout)),
                 first_try: (!found_nothing).then(|| Box::pin(sleep(2 * PERIOD))),
-                timeout: self.wait.timeout.map(|timeout| Box::pin(sleep(timeout))),
+                timeout: ends.map(|ends| Box::pin(sleep_until(ends))),
             });
         }
         let Waiting { waiter, first_try, timeout } = self.waiting.as_mut().expect("it waits");
@@ -87,7 +91,8 @@ impl Pop {
         let source = waiter.ready_source(cx);
         let mut is_over = |sleep: &mut Pin<Box<Sleep>>| sleep.poll_unpin(cx).is_ready();
         let is_late = timeout.as_mut().is_some_and(&mut is_over);
-        if first_try.as_mut().is_some_and(&mut is_over) && !is_late && waiter.is_in_moving_line() {
+        let source = source.filter(|_| !is_late);
+        if first_try.as_mut().is_some_and(&mut is_over) && waiter.may_let_others_go() {
             *first_try = Some(Box::pin(sleep(PERIOD)));
         }
         let step = match source {

@@ -184,7 +184,7 @@ async fn a_pop_does_not_wait_in_a_transaction_or_after_a_mistake() {
         assert!(peer.ask(pop).await.starts_with('-'), "{pop}");
     }
     let many = format!("BLPOP {}0", "k ".repeat(1025));
-    assert_eq!(peer.ask(&many).await, "-ERR a pop may wait for 1024 keys|");
+    assert_eq!(peer.ask(&many).await, "-UNSUPPORTED a pop may wait for 1024 keys|");
 }
 
 #[tokio::test(start_paused = true)]
@@ -210,4 +210,21 @@ async fn a_pop_does_not_follow_a_write_of_its_pipeline_that_timed_out() {
     assert!(replies[0].starts_with("-NOTAPPLIED") && replies[1] == "$-1", "{replies:?}");
     assert!(replies[2].starts_with("-NOTAPPLIED"), "{replies:?}");
     assert_eq!(gateway.connect().ask("BLPOP a 0").await, "*2|$1|a|$1|x|");
+}
+
+/// Its library may give up just after that timeout, and the element would go with the reply.
+#[tokio::test(start_paused = true)]
+async fn an_element_goes_to_no_waiter_whose_timeout_would_pass_before_its_reply() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(100));
+    let began = Instant::now();
+    let [mut first, mut second] = [gateway.connect(), gateway.connect()];
+    first.send("BLPOP a b 2\n").await;
+    sleep(Duration::from_secs(1)).await;
+    second.send("BLPOP a b 2\n").await;
+    sleep(Duration::from_millis(750)).await;
+    gateway.connect().send("RPUSH b x\n").await;
+    assert_eq!(first.first_lines(1).await, ["*-1"]);
+    assert!(began.elapsed() <= Duration::from_millis(2010), "{:?}", began.elapsed());
+    assert_eq!(second.first_lines(1).await, ["*2"]);
 }

@@ -184,3 +184,23 @@ async fn only_an_idle_peer_that_has_logged_in_may_stay_silent() {
         assert_eq!(peer.closed().await.unwrap_err().kind(), ErrorKind::TimedOut);
     }
 }
+
+/// phpredis returns `false` for an `ERR`, which reads as a count of none.
+#[apply(both_modes)]
+async fn a_count_past_a_limit_is_no_error_that_phpredis_would_hide() {
+    let gateway = Gateway::new();
+    let words = |count| String::from_iter((0..count).map(|word| format!("$5\r\n{word:05}\r\n")));
+    for (request, named) in [
+        (format!("*9001\r\n$3\r\nDEL\r\n{}", words(9000)), "-ERR "),
+        (format!("*17001\r\n$5\r\nRPUSH\r\n{}", words(17000)), "-ERR "),
+        ("SETBIT seen 20000000 1\r\n".into(), "-NOTAPPLIED "),
+    ] {
+        let mut peer = gateway.connect();
+        peer.send(&request).await;
+        let reply = peer.replies().await;
+        assert!(reply.starts_with("-UNSUPPORTED ") || reply.starts_with("-NOTAPPLIED "), "{reply}");
+        peer.ask("CLIENT SETINFO LIB-NAME x").await;
+        peer.send(&request).await;
+        assert!(peer.replies().await.starts_with(named));
+    }
+}

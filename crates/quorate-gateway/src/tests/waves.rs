@@ -194,7 +194,7 @@ async fn a_command_that_is_at_fault_fails_alone_and_in_its_place() {
 
     gateway.state().usual_fate = None;
     gateway.fill(1, MAX_VALUE);
-    assert_eq!(peer.codes("INCR a|APPEND 0 x|INCR b").await, ":4|-ERR|:3");
+    assert_eq!(peer.codes("INCR a|APPEND 0 x|INCR b").await, ":4|-NOTAPPLIED|:3");
     gateway.started();
     peer.send(each("INCR", 1000)).await;
     peer.first_lines(1000).await;
