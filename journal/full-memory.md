@@ -17,9 +17,10 @@ What was signed before must still be stored, or reads of its key could not finis
 | A slot that another group still serves | The limit |
 | A caller | A 32nd more |
 | Repair, or an essential write | A 16th more |
-| An identity write, or a merge | An eighth more |
+| An identity write | Seven 64ths more |
+| A merge | An eighth more |
 
-Writes that are staged count as new keys until their commit ends, so no burst passes these. Far from the limit a batch costs one addition, and no key is looked up.
+Writes that are staged count as new keys until their commit ends, so no burst passes these. Past its line, a namespace [still has a few keys to itself](bugs/full-index-blocks-a-revocation.md). Far from the limit a batch costs one addition, and no key is looked up.
 
 ## The options
 

@@ -3,10 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use super::space::{Change, Keys, Occupancy, Overdrafts, Room, Source, admits_facts};
+use super::space::{Change, Keys, Occupancy, Overdrafts, Room, Source, Spares, admits_facts};
 use crate::{Replica, SessionId};
+use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::era::REGISTER_ID;
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::record::Namespace;
@@ -25,6 +27,7 @@ const FETCH_PAUSE: Micros = 5 * SECOND;
 #[derive(Default)]
 pub(super) struct Admissions {
     overdrafts: Overdrafts,
+    spares: Spares,
     /// Whether several namespaces have records here.
     is_shared: bool,
     /// The sizes of peers' writes that wait for a commit to begin.
@@ -141,7 +144,8 @@ impl<S: Storage> Replica<S> {
             return;
         }
         let (used, least) = (self.used(&namespace), self.tuning.limits.quota_overdraft_bytes);
-        let Admissions { overdrafts, new_keys, .. } = &mut *self.serving.admissions.borrow_mut();
+        let Admissions { overdrafts, spares, new_keys, .. } =
+            &mut *self.serving.admissions.borrow_mut();
         let before = keys.held;
         overdrafts.give_back(namespace, used, occupancy.room);
         for (at, verdict) in verdicts.iter_mut().enumerate().filter(|(_, it)| it.is_ok()) {
@@ -153,7 +157,8 @@ impl<S: Storage> Replica<S> {
                 None => Source::Caller,
             };
             let draw = |()| overdrafts.draw(&occupancy, (self.change(write), source, bytes), least);
-            match self.add_key(&mut keys, write, source).and_then(draw) {
+            let signer = Some(batch.writer().key);
+            match self.add_key((&mut keys, spares), (write, signer), source).and_then(draw) {
                 Ok(()) => occupancy.add(bytes),
                 Err(why) => *verdict = Err(why),
             }
@@ -161,9 +166,20 @@ impl<S: Storage> Replica<S> {
         new_keys[0] += keys.held - before;
     }
 
-    /// Counts a write's key, if that is new.
-    fn add_key(&self, keys: &mut Keys, write: &HashedWrite, source: Source) -> Result<(), Refusal> {
-        self.store.size(write.key()).map_or_else(|| keys.add(source), |_| Ok(()))
+    /// Counts a write's key, if that is new. An owner needs its register to revoke, rotate or reopen.
+    fn add_key(
+        &self,
+        (keys, spares): (&mut Keys, &mut Spares),
+        (write, signer): (&HashedWrite, Option<PublicKey>),
+        source: Source,
+    ) -> Result<(), Refusal> {
+        let key = write.key();
+        if self.store.size(key).is_some()
+            || key.id == REGISTER_ID && self.is_register(key.namespace)
+        {
+            return Ok(());
+        }
+        keys.add(source).or_else(|_| spares.draw(keys, (key.namespace, signer), source))
     }
 
     /// Finds room on the disk and in the index for a write that a pass is about to stage.
@@ -180,11 +196,12 @@ impl<S: Storage> Replica<S> {
             return false;
         }
         let (room, mut keys) = (self.room(), self.keys_to_come());
-        let has_memory = !keys.are_full() || self.add_key(&mut keys, write, source).is_ok();
+        let mut admissions = self.serving.admissions.borrow_mut();
+        let has_memory = !keys.are_full()
+            || self.add_key((&mut keys, &mut admissions.spares), (write, None), source).is_ok();
         let keys = Keys::UNLIMITED;
         let occupancy =
             Occupancy { namespace, used: 0, quota: None, must_share: false, room, keys };
-        let mut admissions = self.serving.admissions.borrow_mut();
         let mut draw = || {
             admissions.overdrafts.draw(&occupancy, (self.change(write), source, bytes), 0).is_ok()
         };
@@ -242,8 +259,10 @@ impl<S: Storage> Replica<S> {
         if !is_full {
             overdrafts.renew_for_facts();
         }
-        let is_full = is_full || self.keys().are_full();
+        let keys = self.keys();
+        let is_full = is_full || keys.are_full();
         let admissions = self.serving.admissions.get_mut();
+        admissions.spares.renew(stored.len(), keys);
         admissions.overdrafts = overdrafts;
         admissions
             .turned_away

@@ -19,7 +19,9 @@
 //! | Is of a slot that another group still serves | Only in free space |
 //!
 //! Every namespace is also full once the index has as many keys as memory allows. New keys then have an overdraft of an
-//! eighth of those, of which any write may use a quarter, and repair and essential writes half.
+//! eighth of those, of which any write may use a quarter, repair and essential writes half, and identity writes seven eighths.
+//! One writer can use all that up. So each namespace also has a [spare](Spares) part of what is left, and a register
+//! always has room for its one key.
 //!
 //! Writes from peers need no room in a quota, or a full namespace's watermark would stop.
 //!
@@ -28,6 +30,7 @@
 
 use std::collections::BTreeMap;
 
+use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::{MAX_CIPHERTEXT, Namespace};
 use quorate_protocol::storage::{Space, grows, size};
 use quorate_protocol::wire::{Refusal, Shortage};
@@ -42,6 +45,8 @@ const WRITE_SHARE: u64 = 16;
 const SHARE: u64 = 7;
 /// Once facts have half of their room, a namespace may have one part in this many of the rest.
 const FACT_SHARE: u64 = 256;
+/// The namespaces' spare keys together are one part in this many of what is left of the index's overdraft.
+const SPARE_SHARE: u64 = 4;
 
 /// What a record does to the space that its key takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,13 +158,57 @@ impl Keys {
             Source::Gain => 0,
             Source::Caller => self.most / 32,
             Source::Essential | Source::Repair => self.most / 16,
-            Source::Identity | Source::Merge => self.most / 8,
+            Source::Identity => self.most / 8 - self.most / 64,
+            Source::Merge => self.most / 8,
         };
         if self.held >= self.most + overdraft {
             return Err(Refusal::MemoryFull);
         }
         self.held += 1;
         Ok(())
+    }
+}
+
+/// The new keys that have been stored past their part of the index's overdraft, since the index became full.
+///
+/// A delete of several keys needs one for its transaction's status, and a revocation one for each write that the
+/// thief has left unfinished. No neighbour may use up the room for those, and no other writer of the namespace.
+#[derive(Default)]
+pub(crate) struct Spares {
+    namespaces: BTreeMap<Namespace, u64>,
+    /// Repair has no writer.
+    writers: BTreeMap<(Namespace, Option<PublicKey>), u64>,
+    /// How many namespaces share the index.
+    sharers: u64,
+}
+
+impl Spares {
+    /// Counts a new key that [`Keys::add`] has refused, if its namespace has one to spare. A writer gets at most half
+    /// of what the others have left.
+    pub(crate) fn draw(
+        &mut self,
+        keys: &mut Keys,
+        writer: (Namespace, Option<PublicKey>),
+        source: Source,
+    ) -> Result<(), Refusal> {
+        let left = (keys.most + keys.most / 8).saturating_sub(keys.held);
+        let share = left.div_ceil(SPARE_SHARE * self.sharers.max(1));
+        let drawn = self.namespaces.get(&writer.0).copied().unwrap_or(0);
+        let own = self.writers.get(&writer).copied().unwrap_or(0);
+        if matches!(source, Source::Caller | Source::Gain) || drawn + own >= share {
+            return Err(Refusal::MemoryFull);
+        }
+        self.namespaces.insert(writer.0, drawn + 1);
+        self.writers.insert(writer, own + 1);
+        keys.held += 1;
+        Ok(())
+    }
+
+    pub(crate) fn renew(&mut self, sharers: usize, keys: Keys) {
+        if !keys.are_full() {
+            *self = Self::default();
+        }
+        self.sharers = sharers as u64;
     }
 }
 

@@ -1,6 +1,7 @@
 //! Quotas, eviction, and disks that fill.
 
 mod full_disks;
+mod full_index;
 mod orders;
 mod restores;
 mod tenants;

@@ -56,3 +56,26 @@ fn a_rebuild_takes_every_key_of_a_full_group() {
     group.run(5 * SECOND);
     assert_eq!(group.disks[3].keys(), MAX_KEYS as u64 + 2);
 }
+
+/// Whether member 0 takes a new key in an identity write, which has the most room.
+fn takes_new_key(group: &mut Group, writer: &Writer, key: usize) -> bool {
+    let repeated = writes::repeat(item(key, 1, TOMBSTONE), writes::ballot(2));
+    write(group, writer, 0, repeated).is_ok()
+}
+
+#[test]
+fn a_writer_that_uses_up_the_overdraft_leaves_new_keys_for_its_neighbours_and_siblings() {
+    const MOST: usize = 2048;
+    let mut group = Group::tuned(Tuning { max_keys: Some(MOST as u64), ..Tuning::default() });
+    let (thief, neighbour) = (group.writer(1), group.writer(2));
+    group.set_script(|_, _, _| NEVER);
+    (0..MOST).for_each(|key| group.disks[0].plant(thief.sign(item(key, 1, TOMBSTONE))));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.restart(0);
+    group.run(SECOND / 10);
+    let taken = (MOST..2 * MOST).take_while(|key| takes_new_key(&mut group, &thief, *key)).count();
+    assert!((MOST / 16..MOST / 8).contains(&taken), "{taken}");
+    assert!(takes_new_key(&mut group, &thief.sibling(key(50)), 2 * MOST));
+    assert!(takes_new_key(&mut group, &neighbour, 0));
+    assert!(!takes_new_key(&mut group, &thief, 2 * MOST + 1));
+}
