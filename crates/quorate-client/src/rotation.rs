@@ -38,7 +38,7 @@ use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::status::WHY_CLOSED;
 use quorate_protocol::time::Now;
 
-use self::erased::Seen;
+use self::erased::{Seen, past_erased_eras};
 use self::headway::Headway;
 pub use self::job::Bookmark;
 use self::register::Register;
@@ -282,8 +282,10 @@ impl Rotator {
 
     fn next_era(&mut self) -> Result<Era, RotationError> {
         let clock = self.deliver()?.unique_time(self.admin.map());
-        era_after(self.eras.latest().max(self.seen.edition.0), clock)
-            .ok_or(RotationError::NoEraLeft)
+        let last = self.eras.latest().max(self.seen.edition.0);
+        let is_closed = !self.eras.unanswered().is_empty();
+        let last = if is_closed { past_erased_eras(last, clock) } else { last };
+        era_after(last, clock).ok_or(RotationError::NoEraLeft)
     }
 
     /// Exchanges certificates with the replicas, until 2f+1 voters of every group have them all on disk.

@@ -11,8 +11,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::era::{Edition, Keyring, Listing, MAX_LISTED, MAX_MEMBERS};
+use quorate_protocol::time::{Micros, SECOND};
 
 use super::{Charter, CharterError, Era, RotationError, Rotator};
+use crate::keys::random_bytes;
+
+/// An era that is no further ahead than this was numbered by a right clock.
+const CLOCK_SKEW: Micros = 60 * SECOND;
+/// More eras than any restore erases.
+const LEAST_LEAP: u32 = 1 << 16;
 
 /// What all the charters that a rotator has seen say together.
 #[derive(Default)]
@@ -121,6 +128,19 @@ impl Seen {
         let is_same = || self.repeat(last, era, None) == Ok(Charter { era, ..last.clone() });
         !self.is_said_by(last) || era > last.era && !is_same()
     }
+}
+
+/// The era after which a reopening begins its own, if `last` is the highest that is known.
+///
+/// Eras that are ahead of the clocks count by one, so those that a restore has erased had the very next numbers. A data
+/// key is derived from its era, and one that came again would be known to a thief. So it leaps over them, and by
+/// a random distance, since a second restore of the same copies erases the first leap too.
+pub(super) fn past_erased_eras(last: Era, clock: Micros) -> Era {
+    if Micros::from(last.0) * SECOND <= clock + CLOCK_SKEW {
+        return last;
+    }
+    let leap = LEAST_LEAP + u32::from_le_bytes(random_bytes()) % (3 * LEAST_LEAP);
+    last.0.checked_add(leap).map_or(last, Era)
 }
 
 /// Whether the last rotation of `record` was erased. Another copy of the owner's file may since have made a later

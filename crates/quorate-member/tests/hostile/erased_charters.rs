@@ -5,14 +5,17 @@ use std::ops::Range;
 use quorate_engine::client::Operation;
 use quorate_member::Machine;
 use quorate_member::Origin;
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era, Form};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::era::Charter;
+use quorate_protocol::incarnation::Emergency;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
 use crate::eras::{self, revoke_for_good, rotation};
-use crate::group::{Group, LONG_AGO, NEVER, id, key};
+use crate::group::{Group, LONG_AGO, NEVER, OPERATOR, id, key};
 use crate::passes::{held, put, write};
 use crate::restores::{
     REOPENED, RESTORED, ballot, close, old_recovery, order, recovery, reopening,
@@ -309,6 +312,21 @@ fn a_recovery_lets_no_merge_copy_a_record_that_an_old_rotation_has_voided() {
     let (mut group, _) = beside_a_voided_record();
     group.wipe(2);
     for _ in 0..100 {
+        group.run(SECOND / 10);
+        assert_eq!(held(&group, 2, 1), None);
+    }
+    assert_eq!(held(&group, 2, 0), Some(1), "it has copied the other key");
+}
+
+/// The liar was silent and declared faulty, and has come back.
+#[test]
+fn no_declaration_lets_a_merge_copy_a_record_that_an_old_rotation_has_voided() {
+    let (mut group, _) = beside_a_voided_record();
+    let emergency = Emergency { group: 0, serial: 1, absent: vec![group.node(0)] };
+    let emergency = Signed::new(&group.map.cluster, &key(OPERATOR), emergency);
+    order(&mut group, &Request::Learn(Fact::Emergency(emergency)));
+    group.wipe(2);
+    for _ in 0..300 {
         group.run(SECOND / 10);
         assert_eq!(held(&group, 2, 1), None);
     }

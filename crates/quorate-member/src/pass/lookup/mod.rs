@@ -719,7 +719,9 @@ impl Evidence {
     /// Whether a rotation before 0.4.0 has voided a record, and no recovery has undone that. Only this group's own
     /// can have, and it has not if an honest member's watermark has passed the record without it.
     fn stays_void(&self, cx: Context, record: Rank) -> bool {
-        let is_recovered = self.is_restored || cx.host.is_marked() || !cx.view.is_usual();
+        let is_heir = cx.view.has_switched() && cx.view.is_overridden;
+        let is_salvage = cx.view.allowances.is_salvage || is_heir;
+        let is_recovered = self.is_restored || cx.host.is_marked() || is_salvage;
         let has_passed = |it: &Answer| it.top < record && record.ballot < it.bounds.watermark;
         cx.host.is_left_behind(&self.namespace, record.ballot)
             && (!is_recovered || self.tally.faults().include_honest(self.tally.members(has_passed)))

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use quorate_client::Client;
 use quorate_client::admin::Admin;
-use quorate_client::rotation::EraCertificate;
+use quorate_client::rotation::{Charter, Era, EraCertificate};
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::time::{Now, SECOND};
 
-use super::restores::{copy, restore_all, with_each_disk};
+use super::restores::{copy, mark, restore, restore_all, with_each_disk};
 use super::{OWNER, begin_rotation, issue, latest, left_behind, open, rotator};
 use crate::harness::Dev;
 
@@ -103,4 +105,29 @@ fn what_was_written_while_a_restore_had_erased_the_charter_stays_readable() {
     dev.run("--config old.toml put balance 250").ok();
     offer(&dev, &forgotten);
     assert_eq!(dev.run("--config old.toml get balance").ok(), "250");
+}
+
+#[test]
+fn a_reopening_repeats_no_erased_data_key_though_the_eras_are_ahead_of_the_clocks() {
+    let mut dev = Dev::start("--gateways 0");
+    let [_, (thief, _)] = ["kept", "thief"].map(|name| issue(&dev, name, "writer"));
+    let owner = rotator(&dev).0;
+    let ahead = Era((Now::read().wall / SECOND) as u32 + 3600);
+    let charter = Charter { era: ahead, ..Charter::first(owner.namespace()) };
+    let access = owner.own_access();
+    let charter = Signed::new(owner.cluster(), &access.key, charter);
+    offer(&dev, &EraCertificate::Charter(Box::new((access.credential.admission, charter))));
+    with_each_disk(&mut dev, copy);
+    let erased = [(); 3].map(|()| {
+        begin_rotation(&dev, &thief);
+        latest(&dev).keyring.current
+    });
+    with_each_disk(&mut dev, |node| {
+        restore(node);
+        mark(node).ok();
+    });
+    dev.run("cluster restore --group 0").ok();
+    dev.run(&format!("namespace reopen {OWNER} --keep kept")).ok();
+    let key = latest(&dev).keyring.current;
+    assert!(erased.iter().all(|it| *it < key), "{key:?} is no later than {erased:?}");
 }
