@@ -31,6 +31,8 @@ pub(crate) struct Entry {
     /// Whether a `revoke` has begun, even if that failed.
     is_distrusted: bool,
     is_revoked: bool,
+    /// Whether a `revoke` has succeeded with this copy of the owner's file.
+    is_finished: bool,
     /// Whether the data key has been rotated, and this credential was not given the new one.
     lacks_data_key: bool,
 }
@@ -120,18 +122,16 @@ pub(crate) fn revoked(owner_file: &Path, owner: &Owner) -> impl Iterator<Item = 
     entries.filter_map(|(key, it)| (it.is_revoked || it.is_distrusted).then_some(key))
 }
 
-/// Those of them that have expired, and have yet to be revoked.
-pub(crate) fn expired(owner_file: &Path, owner: &Owner) -> anyhow::Result<Vec<PublicKey>> {
-    let (entries, now) = (read(owner_file, owner)?, Now::read().wall);
+/// The grants that no `revoke` here has seen to its end. The record may list those of a run that did not finish.
+pub(crate) fn unrevoked_grants(owner_file: &Path, owner: &Owner) -> anyhow::Result<Vec<Grant>> {
+    let entries = read(owner_file, owner)?;
     ensure!(
         entries.values().any(|entry| entry.grant.is_some()),
         "{} lists no credential, so nothing shows which have expired. Use the copy of the owner's file \
          that issued them",
         path(owner_file).display()
     );
-    let is_due =
-        |it: &Entry| !it.is_revoked && it.grant.as_ref().is_some_and(|it| it.has_expired(now));
-    Ok(entries.into_iter().filter_map(|(key, entry)| is_due(&entry).then_some(key)).collect())
+    Ok(entries.into_values().filter(|it| !it.is_finished).filter_map(|it| it.grant).collect())
 }
 
 fn add_line(entries: &mut BTreeMap<Holder, Entry>, line: &str) {
@@ -139,7 +139,8 @@ fn add_line(entries: &mut BTreeMap<Holder, Entry>, line: &str) {
         let entry = entries.entry(grant.holder()).or_default();
         (entry.grant, entry.label) = (Some(grant), Some(label));
     } else if let Ok(holder) = parse_public_line(REVOKED, line) {
-        entries.entry(holder).or_default().is_revoked = true;
+        let entry = entries.entry(holder).or_default();
+        (entry.is_revoked, entry.is_finished) = (true, true);
     } else if let Ok(holder) = parse_public_line(REVOKING, line) {
         entries.entry(holder).or_default().is_distrusted = true;
     } else if let Ok(holder) = parse_public_line(ISSUED, line) {
@@ -197,8 +198,10 @@ pub(crate) fn show(owner_file: &Path, json: bool) -> anyhow::Result<()> {
     let mut rows: Vec<Row> = entries.into_iter().map(|(key, entry)| Row::new(key, entry)).collect();
     rows.sort_by(|one, other| one.label.cmp(&other.label));
     if json {
-        return Ok(say(serde_json::json!({ "credentials": rows }))?);
+        let namespace = owner.namespace().to_string();
+        return Ok(say(serde_json::json!({ "namespace": namespace, "credentials": rows }))?);
     }
+    note(format_args!("namespace {}", owner.namespace()));
     let head = ["LABEL", "ROLE", "EXPIRES", "STATE", "KEY"].map(String::from).into();
     Ok(say(table(&Vec::from_iter([head].into_iter().chain(rows.iter().map(Row::cells)))))?)
 }

@@ -110,15 +110,20 @@ pub(crate) fn revoke(
 ) -> anyhow::Result<()> {
     let (owner, ref target) = target.load()?;
     let keys = match &credential {
-        Some(name) => target.holders(&owner, std::slice::from_ref(name))?,
-        None => issued::expired(&target.owner, &owner)?,
+        Some(name) => {
+            let keys = target.holders(&owner, std::slice::from_ref(name))?;
+            if let Err(error) = issued::record_attempts(&target.owner, &owner, &keys) {
+                note(format_args!("can't list the credential as revoked: {error:#}"));
+            }
+            let revoked = Session::open(&owner, target, global)?.run(|it| it.revoke(&keys));
+            revoked.map(|()| keys)
+        }
+        None => {
+            let grants = issued::unrevoked_grants(&target.owner, &owner)?;
+            Session::open(&owner, target, global)?.run(|it| it.revoke_expired(&grants))
+        }
     };
-    if let Err(error) = issued::record_attempts(&target.owner, &owner, &keys) {
-        note(format_args!("can't list the credential as revoked: {error:#}"));
-    }
-    // It runs even for no key, since the record may list those of a run that did not finish.
-    let revoked = Session::open(&owner, target, global)?.run(|rotator| rotator.revoke(&keys));
-    revoked.context("the revocation is not complete; run this again")?;
+    let keys = keys.context("the revocation is not complete; run this again")?;
     if let Err(error) = issued::record_revocations(&target.owner, &owner, &keys) {
         note(format_args!("can't list the credential as revoked: {error:#}"));
     }

@@ -68,12 +68,16 @@ impl Surveys {
         Some((*group, members.iter().filter_map(holdup).collect()))
     }
 
-    /// The time by one group of `map`, from which an era gets its number. It returns once that second has
-    /// passed, so that no later era reads the same.
-    pub(crate) fn unique_time(&self, map: &Map) -> Micros {
+    /// The time by one group of `map`.
+    pub(crate) fn time(&self, map: &Map) -> Micros {
         let members = map.layout.members(map.layout.slots[0]).iter();
         let clocks = members.filter_map(|node| Some(self.answers.get(node)?.0)).collect();
-        let now = agreed_time(Now::read().wall, clocks, map.faults());
+        agreed_time(Now::read().wall, clocks, map.faults())
+    }
+
+    /// The same, for an era's number. It returns once that second has passed, so that no later era reads the same.
+    pub(crate) fn unique_time(&self, map: &Map) -> Micros {
+        let now = self.time(map);
         std::thread::sleep(Duration::from_micros(SECOND - now % SECOND));
         now
     }

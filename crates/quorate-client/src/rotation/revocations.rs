@@ -6,14 +6,50 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use quorate_protocol::credential::{Holder, Revocation};
+use quorate_protocol::credential::{Grant, Holder, Revocation, Role};
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::formats::era::{Listing, MAX_MEMBERS};
+use quorate_protocol::formats::era::{Charter, Listing, MAX_LISTED, MAX_MEMBERS};
+use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Reply, Request};
 
 use super::{CharterError, RotationError, Rotator};
 
+/// Expired credentials leave so many places in a charter free for stolen ones.
+const KEPT_FOR_THIEVES: usize = 1024;
+
+/// The keys of the `expired` credentials that `charter` is to list. If room is short, it passes over those that can
+/// sign nothing and would not get the next data key.
+fn worth_listing(charter: &Charter, expired: &[&Grant]) -> Result<Vec<PublicKey>, CharterError> {
+    let fits = |grants: &[&Grant]| {
+        let new = grants.iter().filter(|it| !charter.listed.contains_key(&it.holder)).count();
+        new == 0 || charter.listed.len() + new + KEPT_FOR_THIEVES <= MAX_LISTED
+    };
+    let is_shut_out = charter.members_only_from.is_some() && !charter.keyring.is_rotating;
+    let mut grants = expired.to_vec();
+    if !fits(&grants) {
+        let may_sign = |it: &Grant| it.role == Role::Writer && !is_shut_out;
+        grants.retain(|it| may_sign(it) || charter.listed.contains_key(&it.holder));
+    }
+    let keys = grants.iter().map(|it| it.holder);
+    if fits(&grants) { Ok(keys.collect()) } else { Err(CharterError::TooMany) }
+}
+
 impl Rotator {
+    /// [Revokes](Self::revoke) those of `grants` that have expired by the servers' clocks as well as by this machine's,
+    /// and returns their keys. If the charter is short of room, it leaves out readers and those whom a finished
+    /// rotation has shut out. If the rest don't fit either, it fails and has changed nothing.
+    pub fn revoke_expired(&mut self, grants: &[Grant]) -> Result<Vec<PublicKey>, RotationError> {
+        self.latest()?;
+        let now = self.deliver()?.time(self.admin.map()).min(Now::read().wall);
+        let expired = Vec::from_iter(grants.iter().filter(|it| it.has_expired(now)));
+        let keys = worth_listing(self.charter(), &expired)?;
+        // A restored copy can follow only a few eras, so a command that runs on a schedule must not begin idle ones.
+        if !keys.is_empty() || !self.exchange_revocations(&[], &[])?.is_empty() {
+            self.revoke(&keys)?;
+        }
+        Ok(keys)
+    }
+
     /// Ends the sessions of `holders` and voids their signatures. Once it returns, they can plant no write,
     /// even through lying servers. Until it has succeeded they may, even if their sessions have ended.
     ///
