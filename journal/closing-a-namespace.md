@@ -74,8 +74,8 @@ A liar that has kept a charter from fast clocks, of which the owner has no recor
 
 ## What is left
 
-- A salvage that is signed offline begins no era, so it closes nothing. The manual has the operator mark the disks first.
-- A data key is derived from its era. If eras are ahead of the clocks and the rotation record is lost, `reopen` can repeat the number of an erased rotation, and with it the key. Servers still refuse those who are left out, but a liar could give them ciphertext.
+- A salvage that is signed offline begins no era, so it closes nothing. Its members now [hold their clients](bugs/salvage-leaves-a-namespace-open.md) until a restore has.
+- A data key is derived from its era, so one that repeats an erased rotation's number repeats its key. That is [now a matter of chance](bugs/reopening-repeats-a-data-key.md).
 - An owner that signs a charter by hand can name a recovery that never was, and so void its own undecided writes. No warrant covers that.
 
 ## Wrong guesses

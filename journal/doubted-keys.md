@@ -79,5 +79,6 @@ A tester, a model that wrote none of this, looked for a salvage that gives a wro
 
 The last is no flaw of the rule, since a disk that nobody can read is as good as none. It is [the case that no design prevents](what-no-design-prevents.md#a-salvage-brings-back-a-dropped-key), and the promise allows it.
 But the operator's word to `declare` is true there, and the manual spoke only of whether such a disk exists. It now says that the member must be running.
+That was wrong, since the operator can be asked. A salvage beside a declared member [now waits for a verdict](bugs/salvage-beside-a-declared-witness.md).
 
 The two runs that look the same do so. A salvage also still gives up writes that no honest member has, which is what `--accept-loss` asks.

@@ -50,7 +50,7 @@ use crate::error::OpenError;
 use crate::keys::Access;
 pub use checkup::Checkup;
 pub use findings::{Excuse, Fault, Finding};
-pub use recorded::{record_namespace, recorded_namespaces};
+pub use recorded::{record_namespace, record_namespaces, recorded_namespaces};
 pub use recovery::Inventory;
 pub(crate) use surveys::Surveys;
 pub(crate) use tap::Tap;
@@ -122,6 +122,11 @@ impl Admin {
     pub fn as_client(map: Map, access: &Access) -> Result<Self, OpenError> {
         access.check(&map.cluster)?;
         Self::new(map, &access.key, Some(Box::new(access.credential.clone())))
+    }
+
+    /// Authenticates as nobody, which is enough to bring an override.
+    pub fn as_stranger(map: Map) -> Result<Self, OpenError> {
+        Self::new(map, &SecretKey::from_seed(crate::keys::random_bytes()), None)
     }
 
     fn new(
@@ -301,7 +306,17 @@ impl Admin {
         order: Signed<Override>,
         timeout: Duration,
     ) -> Result<(), Problem> {
-        let (request, target) = (self.next_request(), order.body.node);
+        self.offer_override(order.body.node, (facts, order), timeout)
+    }
+
+    /// The same for any replica. One that the override is not for refuses it, but may take note of a mate's salvage.
+    pub fn offer_override(
+        &mut self,
+        target: NodeId,
+        (facts, order): (&[Fact], Signed<Override>),
+        timeout: Duration,
+    ) -> Result<(), Problem> {
+        let request = self.next_request();
         let offers = facts.iter().cloned().map(Request::Learn);
         let requests = Vec::from_iter(offers.chain([Request::Override { request, order }]));
         self.ask_one(target, &requests, timeout, |reply| match reply {

@@ -97,13 +97,7 @@ impl<S: Storage> Replica<S> {
             first(Topic::Revoked, served),
             Some(Topic::Charter(served)),
         ];
-        let admission = |topic| match self.facts.get(&topic)? {
-            Fact::Writer(credential) => Some(&credential.admission),
-            Fact::Revoked(revoked) => Some(&revoked.0),
-            Fact::Charter(charter) => Some(&charter.0),
-            Fact::Rotation(decree) => Some(&decree.0.0),
-            _ => None,
-        };
+        let admission = |topic| self.facts.get(&topic)?.admission();
         topics.into_iter().flatten().filter_map(admission).find(|it| it.body.namespace == served)
     }
 

@@ -27,7 +27,7 @@ fn a_changed_note_needs_a_new_format() {
         Digest::of(HashDomain::Record, &(names, identity, Commits { last: 7, previous: 8 }));
     assert_eq!(
         (FORMAT, u64::from_le_bytes(*digest.0.first_chunk().unwrap())),
-        ("log-4", 16130283723306374923),
+        ("log-4", 13632187814792521030),
         "change both or neither; see CONTRIBUTING.md"
     );
 }

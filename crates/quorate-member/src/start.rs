@@ -100,6 +100,7 @@ impl<S: Storage> Replica<S> {
             rng,
         };
         replica.sets.origin = match disk.origin {
+            _ if notes.is_salvaged => Origin::Restored,
             Origin::Own if notes.is_from_copies => Origin::Copied,
             origin => origin,
         };

@@ -50,6 +50,8 @@ pub(crate) enum Name {
     FromCopies,
     /// A number above every incarnation that the last restore erased.
     ErasedBelow,
+    /// Present from a salvage that has closed no namespace until the operator's restore.
+    Salvaged,
 }
 
 impl Name {
@@ -253,6 +255,7 @@ pub(crate) struct Notes {
     pub(crate) leftovers: Option<SlotSet>,
     pub(crate) sets: Option<Vec<StoredSet>>,
     pub(crate) is_from_copies: bool,
+    pub(crate) is_salvaged: bool,
     pub(crate) erased_below: u32,
 }
 
@@ -274,6 +277,7 @@ impl Notes {
                 Name::Commits => notes.commits = decode(&value)?,
                 Name::Leftovers => notes.leftovers = Some(decode(&value)?),
                 Name::FromCopies => notes.is_from_copies = decode(&value)?,
+                Name::Salvaged => notes.is_salvaged = decode(&value)?,
                 Name::ErasedBelow => notes.erased_below = decode(&value)?,
                 Name::Sets => sets = Some(decode(&value)?),
                 Name::Ledger(set, of) => _ = ledgers.insert((set, of), decode(&value)?),

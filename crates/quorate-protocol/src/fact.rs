@@ -98,6 +98,17 @@ impl From<EraCertificate> for Fact {
 }
 
 impl Fact {
+    /// The admission that a credential, a revocation or a charter comes with.
+    pub fn admission(&self) -> Option<&Signed<Admission>> {
+        match self {
+            Self::Writer(credential) => Some(&credential.admission),
+            Self::Revoked(revoked) => Some(&revoked.0),
+            Self::Charter(charter) => Some(&charter.0),
+            Self::Rotation(decree) => Some(&decree.0.0),
+            _ => None,
+        }
+    }
+
     /// What it is about.
     pub fn topic(&self) -> Topic {
         match self {

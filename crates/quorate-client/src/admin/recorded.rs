@@ -16,7 +16,15 @@ const KIND: &str = "recoveries";
 
 /// Adds a new namespace to the file `record`, which is the one that restores and salvages are given.
 pub fn record_namespace(record: &Path, namespace: Namespace) -> Result<(), Error> {
-    Recorded { namespaces: [namespace].into(), ..Recorded::default() }.write(record)
+    record_namespaces(record, [namespace].into())
+}
+
+/// The same for several. It writes only if one is news.
+pub fn record_namespaces(record: &Path, namespaces: BTreeSet<Namespace>) -> Result<(), Error> {
+    if namespaces.is_subset(&Recorded::read(record)?.namespaces) {
+        return Ok(());
+    }
+    Recorded { namespaces, ..Recorded::default() }.write(record)
 }
 
 /// The namespaces that were added to that file, or that an earlier recovery has closed.

@@ -67,12 +67,20 @@ pub struct Inventory {
     /// Whether 2f+1 members that are not ahead have merged, in each namespace in which any is ahead. Every quorum
     /// then has an honest one of those, which lacks no delete from before the oldest copy.
     pub outweighs_those_ahead: bool,
+    /// Whether no server knows of any namespace.
+    pub is_blank: bool,
 }
 
 impl Inventory {
     /// The namespaces that it covers.
     pub fn namespaces(&self) -> impl Iterator<Item = Namespace> {
         self.namespaces.keys().copied().filter(|it| !self.registers.contains(it))
+    }
+
+    /// Those of them that are closed, each with the era that it is in.
+    pub fn closed(&self) -> impl Iterator<Item = (Namespace, Era)> {
+        let closed = self.namespaces.iter().filter(|(_, eras)| eras.is_closed());
+        closed.map(|(namespace, eras)| (*namespace, eras.latest()))
     }
 
     fn add(&mut self, namespace: Namespace) -> &mut Eras {
@@ -138,9 +146,11 @@ impl Admin {
             outdated,
             ahead,
             outweighs_those_ahead: true,
+            is_blank: false,
         };
-        others.iter().for_each(|namespace| found.add_with_register(*namespace));
         self.list_namespaces(&mut found, timeout)?;
+        found.is_blank = found.namespaces.is_empty();
+        others.iter().for_each(|namespace| found.add_with_register(*namespace));
         found.remove_evicted();
         for some in Vec::from_iter(found.namespaces.keys().copied()).chunks(MAX_SURVEYED) {
             let surveys = self.survey_some(&mut found, (Vec::new(), some), (timeout, GRACE))?;
@@ -182,11 +192,11 @@ impl Admin {
         let judge = |_, reply| {
             let Reply::Facts { facts, more, .. } = reply else { return Step::Ignore };
             for fact in &facts {
-                if let Fact::Writer(credential) = fact
-                    && !found.registers.contains(&credential.admission.body.namespace.register())
-                    && credential.admission.is_by(&cluster, &cluster.operator)
+                if let Some(admission) = fact.admission()
+                    && !found.registers.contains(&admission.body.namespace.register())
+                    && admission.is_by(&cluster, &cluster.operator)
                 {
-                    found.add_with_register(credential.admission.body.namespace);
+                    found.add_with_register(admission.body.namespace);
                 }
                 if let Fact::Order(order) = fact
                     && (found.orders.get(&order.body.namespace))

@@ -80,7 +80,7 @@ impl<S: Storage> Replica<S> {
             }
             // The operator's signature is the authority of an override or a draft, so any session may bring one.
             (_, Request::Override { request, order }, _) => {
-                self.apply_override(order)?;
+                self.apply_override(session, order)?;
                 self.sessions.reply(session, Reply::Done { request });
                 Ok(())
             }

@@ -300,6 +300,7 @@ impl<S: Storage> Replica<S> {
         let union = |list: fn(&Tally) -> &Vec<NodeId>| {
             open.iter().flat_map(list).copied().collect::<BTreeSet<_>>().into_iter().collect()
         };
+        let unheard = self.unheard_witnesses();
         Some(Wait {
             ticket: self.peers.overrides.ticket,
             needed: open.iter().map(|tally| tally.needed as u32).max().unwrap_or(0),
@@ -308,6 +309,7 @@ impl<S: Storage> Replica<S> {
             may_vouch: self.may_vouch(),
             need: match open.iter().any(|tally| self.needs_salvage(tally)) {
                 true => Need::Salvage,
+                false if !unheard.is_empty() => Need::Verdict(unheard),
                 false => open.iter().find_map(|tally| tally.need.clone()).unwrap_or_default(),
             },
         })

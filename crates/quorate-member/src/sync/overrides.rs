@@ -6,11 +6,12 @@ use rand::Rng;
 
 use super::duties::Role;
 use super::peers::Follower;
-use crate::{Outcome, Replica};
+use crate::{Outcome, Replica, SessionId};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::incarnation::{Condition, Override, Remedy, Verdict};
 use quorate_protocol::map::{GroupId, NodeId};
+use quorate_protocol::status::Need;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::wire::Refusal;
 
@@ -73,28 +74,45 @@ impl<S: Storage> Replica<S> {
             && self.homes().iter().all(|members| members.iter().filter(has_it).count() >= enough)
     }
 
-    pub(crate) fn apply_override(&mut self, order: Signed<Override>) -> Outcome {
+    /// The operator closes the namespaces before it brings a salvage in its own session. Any other session brings one
+    /// that was signed offline, which holds clients until a restore has closed them.
+    ///
+    /// A mate's salvage holds them too while it needs one itself, since it can then merge from that mate without.
+    pub(crate) fn apply_override(
+        &mut self,
+        session: SessionId,
+        order: Signed<Override>,
+    ) -> Outcome {
         if self.staging.is_changing_state() {
             // That passes with the next commit, so the operator should ask again.
             return Err(Refusal::Overloaded.into());
         }
         let (map, may_vouch) = (self.state.map.clone(), self.may_vouch());
-        let applies = Some(order.body.node) == self.state.me
-            && order.body.ticket == self.peers.overrides.ticket
-            && order.is_by(&map.cluster, &map.cluster.operator)
-            && self.wait().is_some();
+        let is_own = Some(order.body.node) == self.state.me;
+        let need = self.wait().map(|wait| wait.need);
+        let is_current =
+            is_own && order.body.ticket == self.peers.overrides.ticket && need.is_some();
+        let is_shared = self.peers.is_mate(order.body.node) && need == Some(Need::Salvage);
+        if !(is_current || is_shared) || !order.is_by(&map.cluster, &map.cluster.operator) {
+            return Err(Refusal::Inapplicable.into());
+        }
+        let is_online = self.sessions.get(session).is_some_and(|it| it.key == map.cluster.operator);
+        if matches!(order.body.remedy, Remedy::Salvage | Remedy::SalvageWith(_)) && !is_online {
+            self.hold_clients();
+        }
         let overrides = &mut self.peers.overrides;
         match order.body.remedy {
-            Remedy::Vouch if applies && may_vouch => overrides.is_vouch = true,
-            Remedy::Salvage if applies => {
+            _ if !is_own => return Err(Refusal::Inapplicable.into()),
+            Remedy::Vouch if may_vouch => overrides.is_vouch = true,
+            Remedy::Salvage => {
                 overrides.is_salvage = true;
                 self.choose_sessions();
             }
-            Remedy::SalvageWith(verdict) if applies => {
+            Remedy::SalvageWith(verdict) => {
                 (overrides.is_salvage, overrides.verdict) = (true, verdict);
                 self.choose_sessions();
             }
-            Remedy::Declare(faulty) if applies => {
+            Remedy::Declare(faulty) => {
                 let mut declared = overrides.declared.clone();
                 declared.extend(faulty);
                 let is_tolerable = |members: &Vec<NodeId>| {
@@ -107,10 +125,20 @@ impl<S: Storage> Replica<S> {
                 }
                 overrides.declared = declared;
             }
-            _ => return Err(Refusal::Inapplicable.into()),
+            Remedy::Vouch => return Err(Refusal::Inapplicable.into()),
         }
         self.finish_merges();
         Ok(())
+    }
+
+    /// The declared members of the groups that a salvage merges from, until the operator has given a verdict. Any may
+    /// be the only one to know that a key was dropped, and can't be asked.
+    pub(super) fn unheard_witnesses(&self) -> Vec<NodeId> {
+        let Overrides { declared, is_salvage, verdict, .. } = &self.peers.overrides;
+        let is_member =
+            |node: &NodeId| self.needed_sets().any(|it| it.duty.members().any(|it| it == *node));
+        let is_open = *is_salvage && !verdict.keeps_the_rest;
+        declared.iter().copied().filter(|node| is_open && is_member(node)).collect()
     }
 
     /// Passes forget their overrides with each merge, and one wait may have several.
@@ -121,6 +149,9 @@ impl<S: Storage> Replica<S> {
         }
         if self.wait().is_none() && self.has_copied() {
             return self.begin_wait();
+        }
+        if !self.unheard_witnesses().is_empty() {
+            return;
         }
         // A watermark from before it has the leftovers would tell its mates that theirs are dead.
         let is_inheriting = self.is_inheriting();

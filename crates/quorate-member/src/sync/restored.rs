@@ -2,6 +2,7 @@
 //!
 //! If its whole group runs on copies, the writes that those lack are still validly signed, and may outrank new
 //! ones. The copies' map may be outdated too. Only the operator's restore puts both right.
+//! The same holds after a salvage that has closed no namespace, since that may have lost revocations.
 
 use super::peers::{Follower, Listing};
 use crate::pass::Host;
@@ -36,6 +37,14 @@ impl<S: Storage> Replica<S> {
         self.admit_clients();
         self.sessions.reply(session, Reply::Done { request });
         Ok(())
+    }
+
+    /// Counts as a marked copy from now on. The note is in no later commit than that which lets it vote.
+    pub(super) fn hold_clients(&mut self) {
+        (self.sets.origin, self.sets.is_released) = (Origin::Restored, false);
+        self.staging.note(self.now.steady, Name::Salvaged.set(&true));
+        self.staging.hurry();
+        self.announce();
     }
 
     /// An unmarked copy needs no operator once it has merged, if f+1 peers are no copies. One of those is honest,
@@ -106,6 +115,7 @@ impl<S: Storage> Replica<S> {
     fn admit_clients(&mut self) {
         if std::mem::take(&mut self.sets.origin) != Origin::Own {
             self.staging.note(self.now.steady, Name::FromCopies.delete());
+            self.staging.note(self.now.steady, Name::Salvaged.delete());
             self.staging.hurry();
             self.sessions.outputs.push(Output::Released);
             self.announce();

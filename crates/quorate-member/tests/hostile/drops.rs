@@ -351,3 +351,36 @@ fn two_old_copies_do_not_outlast_the_word_of_a_member_that_has_dropped_their_key
     assert!((0..4).all(|member| held(&group, member, 1).is_none()));
     assert_eq!(join(group).perform(1, Operation::Get), None);
 }
+
+/// Member 0 has an old copy. Member 3 has dropped the key, and is down.
+#[test]
+fn a_salvage_waits_for_a_verdict_while_a_member_that_may_have_dropped_a_key_is_declared() {
+    for declares_first in [true, false] {
+        let mut wired = join(Group::tuned(tuning()));
+        wired.perform(1, Operation::put("saved".into()));
+        wired.run(SECOND);
+        let old = wired.group.disks[0].copy();
+        wired.perform(1, dying(0));
+        run_until_dropped(&mut wired);
+        let (intact, mut group) = (wired.group.disks[3].copy(), wired.group);
+        group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
+        group.restore(vec![old, Default::default(), Default::default(), intact], Origin::Own);
+        let mut remedies = [Remedy::Declare(vec![NodeId(3)]), Remedy::Salvage];
+        remedies.rotate_left(usize::from(!declares_first));
+        for remedy in remedies {
+            group.run(LONG_AGO);
+            (0..3).for_each(|member| end_wait(&mut group, member, remedy.clone()));
+        }
+        group.run(LONG_AGO);
+        for member in 0..3 {
+            let need = group.replicas[member].status().wait.map(|it| it.need);
+            assert_eq!(need, Some(Need::Verdict(vec![NodeId(3)])));
+        }
+        assert!((1..3).all(|member| held(&group, member, 1).is_none()));
+        let verdict = Verdict { trusted: Vec::new(), keeps_the_rest: true };
+        (0..3)
+            .for_each(|member| end_wait(&mut group, member, Remedy::SalvageWith(verdict.clone())));
+        group.run(LONG_AGO);
+        assert!((0..3).all(|member| group.is_voting(member) && held(&group, member, 1).is_some()));
+    }
+}

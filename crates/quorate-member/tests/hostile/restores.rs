@@ -289,6 +289,32 @@ fn members_that_are_released_during_their_salvage_stay_released() {
     assert!((0..4).all(|member| !is_held(&group, member)));
 }
 
+/// Members 0 and 1 have lost their disks, and the salvage is for member 0 alone.
+#[test]
+fn a_salvage_that_a_stranger_brings_holds_clients_until_a_release() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "saved");
+    (0..2).for_each(|member| group.wipe(member));
+    group.run(LONG_AGO);
+    let (node, ticket) = (group.node(0), group.replicas[0].status().wait.unwrap().ticket);
+    let body = incarnation::Override { node, ticket, remedy: incarnation::Remedy::Salvage };
+    let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
+    for member in (0..4).rev() {
+        let stranger = group.call(member, key(77).public(), None);
+        group.send(stranger, Request::Override { request: 1, order: signed.clone() });
+    }
+    for _ in 0..2 {
+        group.run(LONG_AGO);
+        assert!((0..4).all(|member| group.is_voting(member)));
+        assert_eq!([0, 1, 2, 3].map(|member| is_held(&group, member)), [true, true, false, false]);
+        (0..2).for_each(|member| group.restart(member));
+    }
+    order(&mut group, &Request::Release { request: 1, epoch: 1, number: 0 });
+    group.run(SECOND);
+    group.restart(0);
+    assert!((0..4).all(|member| !is_held(&group, member)));
+}
+
 /// The liar has kept the incarnations, and shows them once the restore has ended.
 #[test]
 fn erased_incarnations_stop_no_restored_group() {

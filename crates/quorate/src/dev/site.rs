@@ -107,6 +107,7 @@ impl Site {
         let cluster = Ledger::create(&self.home, &list, &key)?.newest().cluster;
         self.format(&list.servers)?;
         let owner = Owner::create(&cluster, &key)?;
+        quorate_client::admin::record_namespace(&self.home.recoveries_file(), owner.namespace())?;
         owner.save(&self.dir.join("client/dev.owner"))?;
         owner.issue(Role::Writer, None).save(&self.credential_file())?;
         self.settings.created = true;

@@ -56,7 +56,7 @@ enum Command {
         #[command(flatten)]
         providers: Providers,
     },
-    /// Deliver an override that `vouch` or `declare` wrote with --out
+    /// Deliver an override that `vouch`, `declare` or `salvage` wrote with --out
     Deliver {
         /// The override
         file: PathBuf,
@@ -150,7 +150,7 @@ impl Args {
                 report(json, summary(&map), text.trim_end())?;
             }
             Command::Status(args) if home.has_key() => {
-                return args.run_as_operator(home.newest_map()?, &home.read_key()?, global);
+                return args.run_as_operator(home, global);
             }
             Command::Status(args) => return args.run(admin(home, global)?, None, global),
         }

@@ -35,6 +35,7 @@ impl Ledger {
         }
         let cluster = Cluster { operator: key.public(), nonce: rand::random() };
         let first = Map::sign(placement::first_map(cluster, list.faults, &list.servers)?, key)?;
+        super::census::mark_complete(home)?;
         store(home, &first, None)?;
         Ok(Self { home: home.clone(), newest: first, pending: None, _lock: lock })
     }

@@ -9,8 +9,10 @@
 //! | `maps/` | Every map that was signed |
 //! | `cluster.map` | The newest map, to give to servers and clients, and any that is pending |
 //! | `recoveries` | The namespaces that a restore or a salvage must close, and the last eras that those began |
+//! | `recoveries.complete` | Nothing. It says that those namespaces were all that there were, at some time |
 //! | `next.draft` | A map that waits to be signed on another machine |
 
+pub(crate) mod census;
 mod change;
 pub(crate) mod commands;
 mod emergencies;

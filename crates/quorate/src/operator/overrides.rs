@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use quorate_client::admin::{Admin, Answers, Problem, recorded_namespaces};
+use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
@@ -15,6 +15,7 @@ use quorate_protocol::incarnation::{Emergency, Override, Remedy, Verdict};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::status::{Need, Status, Wait};
 
+use super::census::{Unknown, note_closed};
 use super::emergencies::Held;
 use super::{Home, PATIENCE, report_delivery};
 use crate::exit::Exit;
@@ -25,6 +26,9 @@ const KIND: &str = "override";
 const REFUSED: &str = "refused the override: its wait has ended, or this remedy does not fit it";
 const DECLARE_RISK: &str = "You affirm that the named servers and any liars are together at most f \
     of their group. If that is wrong, saved writes can be lost.";
+
+const OFFLINE_SALVAGE: &str = "this salvage closes no namespace, so its group serves no client \
+    until it votes and you have run `quorate cluster restore` for it";
 
 /// How long the servers have for each step of beginning a salvage's era.
 const ERA_PATIENCE: Duration = Duration::from_secs(30);
@@ -79,9 +83,11 @@ pub(crate) struct Salvage {
     /// Take these servers' word that a key was deleted, though another holds it. If one lies, such keys are lost
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     trust: Vec<String>,
-    /// Keep a key that a server holds, though others say that it was deleted. If they are right, it returns
+    /// Keep a key that a server holds, though others say that it was deleted, or are declared faulty and can't say. If it was, it returns
     #[arg(long)]
     accept_deleted_keys: bool,
+    #[command(flatten)]
+    unknown: Unknown,
 }
 
 #[derive(Debug, clap::Args)]
@@ -161,7 +167,12 @@ impl Salvage {
              lost their disks. A saved write of which no honest member has a copy is then gone for \
              good, and its key reads as older or absent. So a deleted key comes back if all the \
              disks that are left date from before its delete. First restart each server that runs on \
-             the wrong data_dir, or whose volume is not mounted. To go on, add --accept-loss"
+             the wrong data_dir, or whose volume is not mounted. One that logged `waiting for the \
+             disk` recovers once its storage is repaired. To go on, add --accept-loss"
+        );
+        ensure!(
+            self.recipients.out.is_none() || !self.unknown.is_given(),
+            "a salvage that is signed offline closes no namespace, so name them to `quorate cluster restore`"
         );
         self.recipients.issue_after(
             json,
@@ -172,11 +183,14 @@ impl Salvage {
                 Ok(Remedy::SalvageWith(Verdict { trusted, keeps_the_rest }))
             },
             |admin, key, group| {
-                let record = self.recipients.home.recoveries_file();
-                let others = recorded_namespaces(&record)?;
-                let mut inventory = admin.inventory(group, &others, ERA_PATIENCE)?;
-                admin.begin_salvage(&mut inventory, (key, &record), ERA_PATIENCE)?;
-                super::restore::note_closed(&inventory);
+                let home = &self.recipients.home;
+                let mut inventory = self.unknown.inventory((home, admin), group, ERA_PATIENCE)?;
+                admin.begin_salvage(
+                    &mut inventory,
+                    (key, &home.recoveries_file()),
+                    ERA_PATIENCE,
+                )?;
+                note_closed(&inventory, group);
                 Ok(())
             },
         )
@@ -211,11 +225,7 @@ impl Recipients {
         let salvages = matches!(remedy, Remedy::SalvageWith(_));
         if let (Some(ticket), Some(path), Some(&node)) = (self.ticket, &self.out, nodes.first()) {
             if salvages {
-                note(
-                    "this closes no namespace, so revoked credentials could get in. Stop the members \
-                     and run `quorate mark-restored` on each before you take their tickets. Once the \
-                     group votes, run `quorate cluster restore` for it",
-                );
+                note(OFFLINE_SALVAGE);
             }
             let emergencies = Held::default().declare(&map, &key, faulty)?;
             return write(path, &(emergencies, vec![sign(node, ticket)]));
@@ -280,7 +290,25 @@ pub(super) fn deliver_file(mut admin: Admin, path: &Path, json: bool) -> anyhow:
     for Signed { body, .. } in &orders.0 {
         Held(admin.emergencies(&body.absent, PATIENCE)).check(body)?;
     }
-    deliver(admin, orders, json)
+    let is_salvage =
+        |it: &&Signed<Override>| matches!(it.body.remedy, Remedy::Salvage | Remedy::SalvageWith(_));
+    let Some(salvage) = orders.1.iter().find(is_salvage) else {
+        return deliver(admin, orders, json);
+    };
+    // A replica takes a salvage in the operator's session to have closed the namespaces.
+    let mut stranger = Admin::as_stranger(admin.map().clone())?;
+    let Override { node, ticket, .. } = salvage.body;
+    let mates = BTreeSet::from_iter(admin.map().mates(node).chain([node]));
+    let waits = statuses_with_tickets(&mut admin, &mates).into_iter();
+    let waits = Vec::from_iter(waits.filter_map(|(id, it)| Some((id, it.ok()?.wait?))));
+    if waits.iter().any(|(id, wait)| (*id, wait.ticket) == (node, ticket)) {
+        for (mate, _) in waits.iter().filter(|(id, _)| *id != node) {
+            // It refuses in any case, and the salvage waits for one that is silent.
+            _ = stranger.offer_override(*mate, (&[], salvage.clone()), PATIENCE);
+        }
+    }
+    note(OFFLINE_SALVAGE);
+    deliver(stranger, orders, json)
 }
 
 /// Succeeds if any replica accepts its order. Once some of a group vote, the others may end their
@@ -344,6 +372,17 @@ pub(crate) fn advise_if_borne_out<'a>(
                 that out. Bring back any that don't answer. If they all vote, it is faulty"
             .into();
     }
+    if let Need::Verdict(witnesses) = &wait.need
+        && witnesses.iter().any(|it| report_of(it).is_none())
+    {
+        return format!(
+            "only {} may know that some keys were deleted. Bring that back if you can, and restart the \
+             waiting members, which ends a declaration. Otherwise repeat the salvage with \
+             --accept-deleted-keys, which keeps every value that is left. Add --trust with the running \
+             servers that you know to be honest, so that the keys which those have dropped stay deleted",
+            names(map, witnesses.iter().copied().filter(|it| report_of(it).is_none())).join(", "),
+        );
+    }
     let is_held = |it: &Status| it.standing.is_restored && it.standing.is_voting();
     if !asks_for_salvage(wait) && report_of(&node).is_some_and(is_held) {
         return "a namespace needs a writer, and none is served before `quorate cluster restore`"
@@ -366,7 +405,8 @@ pub(crate) fn advise(map: &Map, node: NodeId, wait: &Wait) -> String {
              its data_dir aside, and run `quorate format`.";
         return format!(
             "more than f members have lost their disks, or were swapped in and have not merged. \
-             Restart any that runs on the wrong data_dir, or whose volume is not mounted.{} Failing \
+             Restart any that runs on the wrong data_dir, or whose volume is not mounted. One that \
+             logged `waiting for the disk` recovers once its storage is repaired.{} Failing \
              that, `quorate salvage --group {group}` merges what the members have left, which can \
              lose saved writes",
             if may_be_new { unformatted } else { "" }

@@ -147,9 +147,8 @@ impl Summary {
 }
 
 /// Every namespace, by the word of the servers that answer, however few.
-pub(crate) fn usage(admin: &mut Admin) -> Vec<Summary> {
-    let answers = admin.usage(None, PATIENCE);
-    summarize(admin.map(), &answers, None)
+pub(crate) fn usage(map: &Map, answers: &Answers<Vec<NamespaceUsage>>) -> Vec<Summary> {
+    summarize(map, answers, None)
 }
 
 pub(crate) fn usage_table(summaries: &[Summary]) -> String {

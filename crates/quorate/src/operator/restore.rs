@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use quorate_client::admin::{Admin, Inventory, recorded_namespaces};
+use quorate_client::admin::{Admin, Inventory};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::GroupId;
-use quorate_protocol::record::Namespace;
 use quorate_protocol::status::Need;
 use serde_json::json;
 
+use super::census::{Unknown, note_closed};
 use super::emergencies::Held;
 use super::{Home, PATIENCE, report_delivery};
 use crate::exit::Exit;
@@ -24,9 +24,8 @@ pub(crate) struct Restore {
     /// The group whose members now run on copies of their disks
     #[arg(long)]
     group: GroupId,
-    /// A namespace that was first written after the copies were made, and was not created in this directory
-    #[arg(long = "namespace", value_name = "ID")]
-    namespaces: Vec<Namespace>,
+    #[command(flatten)]
+    unknown: Unknown,
     /// Go on though a member is silent, declared faulty or outdated. Deleted keys may return, and the
     /// writes that only such a member holds are lost
     #[arg(long)]
@@ -34,15 +33,6 @@ pub(crate) struct Restore {
     /// How long to wait for each step
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = crate::times::duration)]
     timeout: Duration,
-}
-
-/// Says what is left to do after a restore or a salvage.
-pub(super) fn note_closed(inventory: &Inventory) {
-    for namespace in inventory.namespaces() {
-        note(format_args!(
-            "namespace {namespace} is closed until its owner runs `quorate namespace reopen`"
-        ));
-    }
 }
 
 impl Restore {
@@ -114,7 +104,7 @@ impl Restore {
         if !held.is_empty() {
             note(warning);
         }
-        note_closed(&inventory);
+        note_closed(&inventory, group);
         let unfinished = Vec::from_iter(inventory.namespaces().map(|it| it.to_string()));
         let count = unfinished.len();
         let value =
@@ -125,11 +115,9 @@ impl Restore {
 
     /// A few members' horizons matter only until the others have merged, so it gives them time for that.
     fn take_inventory(&self, admin: &mut Admin, home: &Home) -> anyhow::Result<Inventory> {
-        let others =
-            [recorded_namespaces(&home.recoveries_file())?, self.namespaces.clone()].concat();
         let began = Instant::now();
         loop {
-            let found = admin.inventory(self.group, &others, self.timeout)?;
+            let found = self.unknown.inventory((home, admin), self.group, self.timeout)?;
             let is_over = self.accept_deleted_keys || began.elapsed() >= self.timeout;
             if found.outweighs_those_ahead || is_over {
                 return Ok(found);

@@ -11,21 +11,21 @@ use std::time::Duration;
 
 use anyhow::bail;
 use quorate_client::ClientConfig;
-use quorate_client::admin::{Admin, Answers, Problem};
+use quorate_client::admin::{Admin, Answers, Problem, recorded_namespaces};
 use quorate_client::keys::{Owner, Role};
-use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::status::{Need, Status, Wait};
 use quorate_protocol::wire::Refusal;
 
 use crate::cli::Global;
 use crate::exit::Exit;
-use crate::operator::{PATIENCE, quotas};
-use crate::output::{count, say};
+use crate::operator::{Home, PATIENCE, census, quotas};
+use crate::output::{count, note, say};
 pub(crate) use report::phase_name;
 use report::{Health, Report};
 
 const WATCH_PAUSE: Duration = Duration::from_secs(1);
+const INVENTORY_PATIENCE: Duration = Duration::from_secs(10);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(Debug, clap::Args)]
@@ -45,30 +45,28 @@ impl Args {
 
     /// The operator can read no tenant's keys, so it tests the replicas on an empty namespace of its
     /// own. A reader's session leaves nothing on a replica.
-    pub(crate) fn run_as_operator(
-        self,
-        map: Map,
-        key: &SecretKey,
-        global: &Global,
-    ) -> anyhow::Result<Exit> {
+    pub(crate) fn run_as_operator(self, home: &Home, global: &Global) -> anyhow::Result<Exit> {
+        let (map, key) = (home.newest_map()?, &home.read_key()?);
         let reader = Owner::create(&map.cluster, key)?.issue(Role::Reader, None);
         let operator = Admin::as_operator(map.clone(), key)?;
-        self.run(Admin::as_client(map, &reader)?, Some(operator), global)
+        self.run(Admin::as_client(map, &reader)?, Some((operator, home)), global)
     }
 
-    /// With sessions as the `operator`, it also reports each namespace's usage.
+    /// With sessions as the `operator`, it also reports each namespace's usage, and takes a census.
     pub(crate) fn run(
         self,
         mut admin: Admin,
-        mut operator: Option<Admin>,
+        mut operator: Option<(Admin, &Home)>,
         global: &Global,
     ) -> anyhow::Result<Exit> {
         let clear = if self.watch && io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
         loop {
             let mut report = examine(&mut admin)?;
-            if let Some(operator) = &mut operator {
-                report.namespaces = Some(quotas::usage(operator));
-                report.stuck_watermarks = every_stuck_watermark(operator, &report);
+            if let Some((operator, home)) = &mut operator {
+                let usages = operator.usage(None, PATIENCE);
+                census::take(home, operator.map(), &usages, report.health == Health::Healthy);
+                report.namespaces = Some(quotas::usage(operator.map(), &usages));
+                report.stuck_watermarks = every_stuck_watermark((operator, home), &report);
             }
             say(if global.json {
                 serde_json::to_string(&report)?
@@ -88,12 +86,26 @@ impl Args {
 }
 
 /// Only the operator is told of every namespace. It does not wait again for a server that was silent.
-fn every_stuck_watermark(operator: &mut Admin, report: &Report) -> Vec<watermarks::StuckWatermark> {
+fn every_stuck_watermark(
+    (operator, home): (&mut Admin, &Home),
+    report: &Report,
+) -> Vec<watermarks::StuckWatermark> {
     let mut nodes = operator.map().nodes.clone();
     nodes
         .retain(|_, node| report.nodes.iter().any(|it| it.name == node.name && it.epoch.is_some()));
     let statuses = operator.statuses_of(nodes, PATIENCE);
-    watermarks::collect(operator.map(), &statuses)
+    let mut all = watermarks::collect(operator.map(), &statuses);
+    if watermarks::may_lack_closed(&statuses) {
+        let group = operator.map().layout.slots[0];
+        let recorded = recorded_namespaces(&home.recoveries_file()).unwrap_or_default();
+        match operator.inventory(group, &recorded, INVENTORY_PATIENCE) {
+            Ok(inventory) => watermarks::add_closed(&mut all, operator.map(), inventory.closed()),
+            Err(error) => {
+                note(format_args!("more namespaces may be closed than are listed: {error}"))
+            }
+        }
+    }
+    all
 }
 
 fn client_admin(global: &Global) -> anyhow::Result<Admin> {
@@ -138,7 +150,7 @@ pub(crate) fn describe_wait(map: &Map, wait: &Wait) -> String {
     }
     if let Need::Verdict(witnesses) = &wait.need {
         return format!(
-            "needs a verdict on keys that others hold, and that were deleted according to {}",
+            "needs a verdict on keys that others hold, and that {} may have deleted",
             list(witnesses)
         );
     }

@@ -1,12 +1,14 @@
 //! The watermarks that replicas say are stuck.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quorate_client::admin::Answers;
+use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::map::Map;
+use quorate_protocol::record::Namespace;
 use quorate_protocol::status::{Cause, MAX_STUCK, Status, Stuck};
-use quorate_protocol::time::SECOND;
+use quorate_protocol::time::{Now, SECOND};
 use serde::Serialize;
 
 const SHOWN: usize = 10;
@@ -29,23 +31,29 @@ pub(super) struct StuckWatermark {
     description: String,
 }
 
+impl StuckWatermark {
+    fn new(map: &Map, namespace: Namespace, cause: &Cause) -> Self {
+        Self {
+            namespace: namespace.to_string(),
+            seconds: 0,
+            cause: cause.label(),
+            key: if let Cause::Undecided(id) = cause { Some(id.to_string()) } else { None },
+            keys_left: 0,
+            servers: cause.servers(map),
+            reported_by: Vec::new(),
+            description: cause.describe(map),
+        }
+    }
+}
+
 /// Those that most replicas report come first, so that a liar's don't crowd them out.
 pub(super) fn collect(map: &Map, answers: &Answers<Status>) -> Vec<StuckWatermark> {
     let mut found = BTreeMap::new();
     for (id, node) in &map.nodes {
         let reported = answers.get(id).into_iter().flatten().flat_map(|status| &status.stuck);
         for Stuck { namespace, age, cause, keys } in reported.take(MAX_STUCK) {
-            let description = cause.describe(map);
-            let stuck = found.entry((namespace, description.clone())).or_insert(StuckWatermark {
-                namespace: namespace.to_string(),
-                seconds: 0,
-                cause: cause.label(),
-                key: if let Cause::Undecided(id) = cause { Some(id.to_string()) } else { None },
-                keys_left: 0,
-                servers: cause.servers(map),
-                reported_by: Vec::new(),
-                description,
-            });
+            let new = StuckWatermark::new(map, *namespace, cause);
+            let stuck = found.entry((namespace, new.description.clone())).or_insert(new);
             stuck.seconds = stuck.seconds.max(age / SECOND);
             stuck.keys_left = stuck.keys_left.max(*keys);
             if !stuck.reported_by.contains(&node.name) {
@@ -56,6 +64,26 @@ pub(super) fn collect(map: &Map, answers: &Answers<Status>) -> Vec<StuckWatermar
     let mut found = Vec::from_iter(found.into_values());
     found.sort_by_key(|stuck| std::cmp::Reverse(stuck.reported_by.len()));
     found
+}
+
+/// Whether a replica may know of closed namespaces that did not fit in its status.
+pub(super) fn may_lack_closed(answers: &Answers<Status>) -> bool {
+    answers.values().flatten().any(|status| status.stuck.len() == MAX_STUCK)
+}
+
+/// Adds those of the `closed` namespaces that no replica has reported.
+pub(super) fn add_closed(
+    all: &mut Vec<StuckWatermark>,
+    map: &Map,
+    closed: impl Iterator<Item = (Namespace, Era)>,
+) {
+    let listed = all.iter().filter(|it| it.cause == Cause::Closed.label());
+    let listed = BTreeSet::from_iter(listed.map(|it| it.namespace.clone()));
+    let unlisted = closed.filter(|(namespace, _)| !listed.contains(&namespace.to_string()));
+    all.extend(unlisted.map(|(namespace, Era(began))| StuckWatermark {
+        seconds: (Now::read().wall / SECOND).saturating_sub(began.into()),
+        ..StuckWatermark::new(map, namespace, &Cause::Closed)
+    }));
 }
 
 pub(super) fn text(all: &[StuckWatermark]) -> Option<String> {
@@ -70,11 +98,14 @@ pub(super) fn text(all: &[StuckWatermark]) -> Option<String> {
             true => format!("Namespace {} has been closed", stuck.namespace),
             false => format!("The watermark of namespace {} has been stuck", stuck.namespace),
         };
+        let source = match stuck.reported_by.is_empty() {
+            true => String::new(),
+            false => format!(" (by the word of {})", stuck.reported_by.join(", ")),
+        };
         format!(
-            "{subject} for {}, because {} (by the word of {}).{progress}",
+            "{subject} for {}, because {}{source}.{progress}",
             humantime::format_duration(Duration::from_secs(stuck.seconds)),
             stuck.description,
-            stuck.reported_by.join(", "),
         )
     };
     let more = (all.len() > SHOWN).then(|| format!("--json lists {} more.", all.len() - SHOWN));

@@ -203,6 +203,21 @@ fn a_salvage_forgets_the_keys_that_a_trusted_server_has_dropped() {
     assert_every_other_is_left(&dev);
 }
 
+#[test]
+fn a_salvage_asks_again_once_its_witness_is_down_and_declared() {
+    let (dev, nodes, mut running) = salvage_beside_an_old_copy();
+    drop(running.pop());
+    dev.run(&format!("declare --group 0 --faulty {}", nodes[3].name)).ok();
+    let have_merged = || nodes[..3].iter().all(|it| dev.status_of(&it.name)["state"] == "voting");
+    eventually("it asks", || {
+        assert!(!have_merged(), "it did not ask");
+        let advice = dev.status_of(&nodes[1].name)["advice"].to_string();
+        advice.contains(&format!("only {} may know", nodes[3].name))
+    });
+    dev.run("salvage --group 0 --accept-loss --accept-deleted-keys").ok();
+    eventually("they have merged", have_merged);
+}
+
 /// Salvages a group that has dropped every other key and `lost` some disks, beside its restored old owners.
 fn salvage_beside_leftovers(lost: usize, is_kept: fn(usize) -> bool) {
     let (mut dev, client) = start();

@@ -212,6 +212,9 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
     }
     eventually("they wait for the old owners", || all_show(&new, "waits_for", &old[0].name));
     let _old = start(&old);
+    eventually("the new ones vote", || all_show(&new, "state", "restored"));
+    eventually("the restore ends", || dev.run("cluster restore --group 1").code == 0);
+    dev.reopen();
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
 
@@ -219,7 +222,8 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
     eventually("the old owners let go", || {
         let usages = admin.usage(None, Duration::from_secs(2));
         let keys = usages.values().flatten().flatten().map(|usage| usage.keys as usize);
-        usages.values().all(Result::is_ok) && keys.sum::<usize>() == 4 * KEYS
+        // After a restore, a writer may have noted its search for locks.
+        usages.values().all(Result::is_ok) && [4 * KEYS, 4 * (KEYS + 1)].contains(&keys.sum())
     });
 }
 

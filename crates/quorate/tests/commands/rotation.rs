@@ -11,6 +11,7 @@ mod owners;
 mod records;
 pub(crate) mod restores;
 mod returns;
+mod salvages;
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};

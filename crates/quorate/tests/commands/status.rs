@@ -165,3 +165,15 @@ fn the_operators_status_has_each_namespaces_usage_even_with_no_quorum() {
     assert!(dev.run("cluster status").exits(3).contains(namespace));
     assert!(dev.run("status --json").json().get("namespaces").is_none());
 }
+
+#[test]
+fn the_operator_is_shown_every_closed_namespace() {
+    let dev = Dev::start("--gateways 0");
+    let created = Vec::from_iter((0..20).map(|n| dev.run(&format!("namespace create n{n}")).ok()));
+    dev.run("cluster restore --group 0").ok();
+    let report = dev.run("cluster status --json").json();
+    let stuck = report["stuck_watermarks"].as_array().unwrap();
+    for namespace in created {
+        assert!(stuck.iter().any(|it| it["namespace"] == namespace && it["cause"] == "closed"));
+    }
+}

@@ -30,10 +30,11 @@ fn a_cursor_outlasts_a_rotation_but_not_a_restore() {
 
 const FOLLOW: &str = "changes --until-now --cursor cursor";
 
-/// No server then knows the namespace, so no command begins an era in it.
+/// Neither a server nor the operator's directory then knows the namespace, so no command begins an era in it.
 #[test]
 fn cursors_and_checkpoints_end_with_the_loss_of_every_disk() {
     let dev = Dev::start("--gateways 0");
+    fs::remove_file(dev.path("cluster/operator/recoveries")).unwrap();
     let line = "{\"key\":\"doomed\",\"value\":\"1\"}\n";
     fs::write(dev.path("in"), format!("{line}oops")).unwrap();
     dev.run("import in").fails(2, "in:2");
