@@ -18,6 +18,8 @@ So an owner can also decide the writes that a thief has left unfinished. Identit
 
 **The same kind elsewhere.** Quotas and the disk's reserve have an overdraft for each namespace, and a register is a namespace of its own there. Facts have their own room. [The charter's room](expired-credentials-block-a-revocation.md) had the fault.
 
+**A second cause.** My test of the neighbour passed on 0.5.0, since the library's `settle` stopped at 103%. The placeholder that decides an absent key was not marked essential, so any neighbour's burst could block it, and with it a read or a revocation. It is marked now.
+
 **What stays.** A credential that has used up its own spares can't delete several keys through a new gateway until keys are dropped. Nor can any on a store that is over an eighth past its limit. Single deletes work.
 
 **The tests** are `space::full_index`, which fail with the program of 0.5.0, and `a_writer_that_uses_up_the_overdraft_leaves_new_keys_for_its_neighbours_and_siblings`. The mutant is `one-writer-takes-every-new-key`.

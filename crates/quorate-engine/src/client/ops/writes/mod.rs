@@ -628,6 +628,10 @@ impl Writes {
         match call.offer.as_ref().and_then(|parent| Some((parent.missing_under?, parent.ballot))) {
             Some((horizon, ballot)) => {
                 let placeholder = placeholder(horizon, ballot, cx.now.wall);
+                // Reads and revocations wait for it, so it may use the room that is kept for those.
+                if cx.shortage(cx.group_of(&self.id), 0).is_some_and(|it| it.left == 0) {
+                    cx.outbox.essential.insert(self.id);
+                }
                 let (key, write) = self.seal(cx, &placeholder);
                 self.write(cx, HashedWrite::new(key, write), &placeholder);
             }
