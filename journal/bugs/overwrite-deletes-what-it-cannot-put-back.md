@@ -13,7 +13,7 @@ A bookmark does not hold `first_point` back. The backup may have passed the poin
 It is made just before the first write. An earlier one would make a run that was interrupted while it waited decide the point of a command a week later.
 
 **What is left.** A restore that can't write in the backup's directory has no bookmark, and says so. A record in the namespace would not need that right, but the backup can't see one in another namespace.
-Dead keys take room for a grace, so a restore can still fail for room. It has then deleted nothing that it needs.
+Dead keys take room for a grace, so a restore can still fail for room. It has then deleted nothing that it needs. So a long list that an application has deleted needs more room than it had, as `known_issue_long_lists_that_have_been_deleted_fit_the_quota_that_they_had` shows.
 
 **Cost.** Each shard that replaces keys reads the whole backup once more, and its temporary file has all keys of the steps. An abandoned restore stops pruning until its file is deleted, which the backup says at each point.
 

@@ -239,7 +239,8 @@ impl Pager {
         let changed = changed.map(|((name, old), content)| {
             let old_slot = old.as_ref().and_then(List::slot_of);
             let shares_slot = old_slot.is_some_and(is_shared);
-            Changed { name, old_slot, shares_slot, content }
+            let old_bytes = old.as_ref().map_or(0, |it| it.bytes.len());
+            Changed { name, old_slot, old_bytes, shares_slot, content }
         });
         let counts = self.finish_changes((&mut Few::from_iter(changed), before.len()), records);
         if !counts {
@@ -270,7 +271,13 @@ impl Pager {
         lock(&self.0.plan).is_update = true;
         let mut content = written.filter(|it| it.kind == crate::Kind::List).cloned();
         let old_slot = content.as_ref().and_then(List::slot_of);
-        let changed = &mut [Changed { name, old_slot, shares_slot: false, content: &mut content }];
+        let changed = &mut [Changed {
+            name,
+            old_slot,
+            old_bytes: 0,
+            shares_slot: false,
+            content: &mut content,
+        }];
         self.finish_changes((changed, 1), &mut Records::new())
     }
 

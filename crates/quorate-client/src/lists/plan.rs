@@ -18,6 +18,8 @@ use crate::{Client, Content, Kind, Reason};
 const URGENT: usize = 192 << 10;
 /// The most bytes of pages that one transaction writes.
 const MAX_SPILLED: usize = 32 << 20;
+/// Past this many bytes of pages, a transaction leaves the lists that were put as one record to later ones.
+const CATCH_UP: usize = 512 << 10;
 /// How many keys may share pages. A further copy gets its own.
 const MAX_OWNERS: usize = 256;
 /// How often a call is put off for a spill that could wait.
@@ -31,6 +33,8 @@ pub(super) struct Changed<'a> {
     pub(super) name: &'a [u8],
     /// That of the list that it held before.
     pub(super) old_slot: Option<u32>,
+    /// The size of its record before.
+    pub(super) old_bytes: usize,
     /// Whether another key of the run held a list of that slot, which this one may have taken. After a restore
     /// of its group, an anchor need not name every key that has its slot.
     pub(super) shares_slot: bool,
@@ -146,6 +150,17 @@ impl Plan {
             let Some(content) = key.content.as_mut().filter(|it| it.kind == Kind::List) else {
                 continue;
             };
+            // Such pages would count as this transaction's keys, although it has added little.
+            let is_backlog = key.old_slot.is_none()
+                && key.old_bytes > List::SHORT
+                && content.bytes.len() <= URGENT.min(key.old_bytes + List::SHORT);
+            if is_backlog
+                && !is_new_owner
+                && spilled >= CATCH_UP
+                && !self.intentions.contains_key(key.name)
+            {
+                continue;
+            }
             let may_spill = (content.bytes.len() > List::SHORT || List::slot_of(content).is_some())
                 && self.is_its_turn(client, key.name, bytes);
             let open = || List::open(content.bytes.clone());
@@ -297,6 +312,7 @@ mod tests {
         let list: Value = convert(Data::List(vec![vec![0; 1000]; 900]).encode().unwrap());
         let mut keys = Vec::from_iter((0..100).map(|name| ([name], Some(list.clone()))));
         let mut changed = Vec::from_iter(keys.iter_mut().map(|(name, content)| Changed {
+            old_bytes: 0,
             name,
             old_slot: None,
             shares_slot: false,

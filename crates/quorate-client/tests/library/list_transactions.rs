@@ -198,3 +198,34 @@ async fn a_lost_page_fails_its_whole_transaction_and_no_other_command() {
     assert_eq!(client.get_whole("k").await.unwrap_err(), damaged);
     assert!(client.execute(list.range(0, 199)).await.unwrap() == lines(0..200));
 }
+
+#[test]
+fn a_transaction_appends_to_many_lists_that_were_put_as_one_record() {
+    let cluster = TestCluster::start(1);
+    let (client, names) =
+        (cluster.client(), Vec::from_iter((0..150).map(|n| format!("timeline/{n}"))));
+    let mut expected = crate::long_lists::lines(0..600);
+    let whole = quorate_client::collections::Data::List(expected.clone()).encode().unwrap();
+    names.iter().for_each(|name| client.put_whole(name, whole.clone()).wait().unwrap());
+    let keys = names.iter().map(|it| quorate_client::Declared {
+        name: it.clone().into(),
+        may_write: true,
+        required: None,
+    });
+    let append = |all: &mut [Option<quorate_client::Content>]| {
+        for content in all.iter_mut().flatten() {
+            let mut list = quorate_commands::List::open(content.bytes.clone().into()).unwrap();
+            list.append(&["new".into()]);
+            content.bytes = list.encode().unwrap().into();
+        }
+    };
+    assert!(client.transact_declared(keys.collect(), append).wait().unwrap().is_some());
+    expected.push("new".into());
+    let whole = quorate_client::collections::Data::List(expected).encode().unwrap();
+    assert!(
+        names.iter().all(|name| client.get_whole(name).wait().unwrap().0 == Some(whole.clone()))
+    );
+    let is_paged =
+        |name: &&String| client.get_content(name).wait().unwrap().unwrap().bytes.len() < 4096;
+    assert!(names.iter().filter(is_paged).count() > 0);
+}

@@ -63,6 +63,25 @@ fn long_lists_that_have_changed_fit_the_quota_that_they_had() {
     }
 }
 
+/// Its pages have left records for a grace, and the new ones have other names.
+#[test]
+#[should_panic(expected = "a write failed")]
+fn known_issue_long_lists_that_have_been_deleted_fit_the_quota_that_they_had() {
+    let cluster = with_a_key(1);
+    let (client, here, wanted) =
+        (cluster.client(), cluster.dir.path(), Vec::from_iter((0..3000).map(line)));
+    let names = Vec::from_iter((0..8).map(|number| format!("list{number}/")));
+    names.iter().for_each(|name| push(&client, name, &wanted));
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    limit(&cluster, 101);
+    delete_all(&cluster);
+    client.sweep_lists().wait().unwrap();
+    // Writes that are under way together can pass a quota, so it restores one list at a time.
+    for name in names {
+        succeeds(quorate(&cluster, here, &format!("restore b --identity key --prefix {name}")));
+    }
+}
+
 #[test]
 fn an_overwrite_of_a_full_namespace_deletes_no_key_that_it_must_put_back() {
     let cluster = with_a_key(1);
