@@ -109,6 +109,10 @@ impl Clients {
         Ok(())
     }
 
+    pub(crate) fn may_write(&self) -> bool {
+        self.access.credential.grant.body.role == quorate_client::keys::Role::Writer
+    }
+
     pub(crate) fn newest_map(&self) -> Map {
         self.each().map(Client::map).max_by_key(|map| map.epoch()).expect("there is a client")
     }

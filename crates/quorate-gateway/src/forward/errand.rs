@@ -10,7 +10,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use quorate_client::keys::Role;
 use quorate_engine::composite::Effect;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -74,12 +73,6 @@ struct Trip {
     _place: Option<Place>,
 }
 
-impl Homes {
-    fn may_lock(&self) -> bool {
-        self.settings.clients.borrow().access.credential.grant.body.role == Role::Writer
-    }
-}
-
 impl Errand {
     /// Sends it at once if it has a home. The future gives it back if it must run here after all.
     pub(super) fn send(
@@ -105,7 +98,8 @@ impl Errand {
             (None, Operation::Call(Call::Transact(it), _))
                 if is_first_try
                     && !it.locks()
-                    && (it.is_merged || !it.may_write() && homes.may_lock()) =>
+                    && (it.is_merged
+                        || !it.may_write() && homes.settings.clients.borrow().may_write()) =>
             {
                 Ok(self.read(homes.clone()).boxed())
             }

@@ -52,6 +52,14 @@ pub(crate) async fn run(
     (deadline, latest): (Instant, Instant),
     fits: Fits,
 ) -> Found {
+    // Habits and runs that have guessed choose which keys to lock. A reader can lock none, so it fails only once a
+    // run on all of its keys has written.
+    let lock_if_able = |keys: &mut Arc<[Declared]>| {
+        if !resources.clients.borrow().may_write() {
+            Arc::make_mut(keys).iter_mut().for_each(|key| key.may_write = false);
+        }
+    };
+    lock_if_able(&mut keys);
     let (transaction, declared) = (Arc::new(transaction), keys.len());
     let pager = crate::transact::pager(&transaction, resources, deadline);
     let runner = |keys: &Arc<[Declared]>, clock, aim| {
@@ -131,6 +139,7 @@ pub(crate) async fn run(
                 let strays = Vec::from_iter(strays.map(|key| Bytes::copy_from_slice(&key.name)));
                 settle(&transaction, &strays, resources, deadline).await?;
                 keys = next.into();
+                lock_if_able(&mut keys);
                 (lock(&function).runner.clock, aim)
             }
         };

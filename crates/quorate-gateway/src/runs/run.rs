@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::{Declared, History};
 use quorate_commands::{
-    Cell, Pages, Spec, Value, check_keys, find, integer, is, quote, too_distant,
+    Cell, Effect, List, Pages, Spec, Value, check_keys, find, integer, is, quote, too_distant,
 };
 use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::{Micros, SECOND};
@@ -26,6 +26,8 @@ use crate::transaction::{Halt, Mark, Transaction, outlived};
 const MAX_KEYS: usize = 1024;
 /// How many commands a run may go on for, to find more keys, once it has missed one.
 const MAX_GUESSES: usize = 4 * MAX_KEYS;
+/// How many bytes of pages a run may want from a list that it has yet to come to, and up to what total.
+const LOOK_AHEAD: (usize, usize) = (64 << 10, 8 << 20);
 
 /// A transaction, and the keys that its runs are given.
 pub(super) struct Scope {
@@ -108,6 +110,7 @@ impl Scope {
             is_combined: self.transaction.is_combined(),
             times,
             resources: &self.resources,
+            values,
             histories,
             script_time: None,
             script_times: BTreeMap::new(),
@@ -194,6 +197,7 @@ struct Run<'a> {
     /// Those of the current script.
     times: Option<Times>,
     resources: &'a Resources,
+    values: &'a [Option<Value>],
     histories: &'a [History],
     /// See [`Written::script_time`].
     script_times: BTreeMap<usize, Micros>,
@@ -349,6 +353,9 @@ impl Commands<'_, '_> {
         }
         let replaced = places.iter().enumerate().filter(|(at, _)| command.effect.replaces(*at));
         self.run.replaced.extend(replaced.map(|(_, place)| place));
+        if reply.is_lack_of_pages() && !self.run.lacks_pages && places.len() == 1 {
+            self.look_ahead(&command.effect, places[0]);
+        }
         self.run.places = places;
         self.run.lacks_pages |= reply.is_lack_of_pages();
         Some(match spec.name {
@@ -356,6 +363,28 @@ impl Commands<'_, '_> {
             "lrange" => Reply::Array(Vec::new()),
             _ => Reply::text(""),
         })
+    }
+
+    /// Also wants the pages that a command would lack in the run's other long lists, if an earlier run has lacked some
+    /// too. A script that fails on a guess would otherwise need a run for each list.
+    fn look_ahead(&self, effect: &Effect, own: usize) {
+        let pages = &self.cells[own].pages;
+        if pages.version() == 0 {
+            return;
+        }
+        let is_long = |value: &Option<Value>| value.as_ref().and_then(List::slot_of).is_some();
+        let others = self.run.values.iter().enumerate().filter(|it| it.0 != own && is_long(it.1));
+        for (place, _) in others.take_while(|_| pages.bytes() < LOOK_AHEAD.1) {
+            if !(self.run.allows)(2 * effect.cost(self.cells, &[place])) {
+                break;
+            }
+            let copy = |pages| [self.cells[place].clone().with_pages(pages)];
+            let few = Pages::new(LOOK_AHEAD.0);
+            if effect.run(&mut copy(&few), &[0]).is_lack_of_pages() {
+                effect.run(&mut copy(pages), &[0]);
+            }
+        }
+        (self.run.allows)(0);
     }
 
     /// How many servers have a write on their disks once it is answered. So nothing is left to wait for.

@@ -1,10 +1,12 @@
 //! Runs on given contents, with no cluster.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::time::Duration;
 
 use quorate_client::keys::Role;
-use quorate_client::{Content, History, Times};
+use quorate_client::{Content, History, Kind, Times};
+use quorate_commands::{Anchor, Data, Edition, List, Pages};
 use quorate_protocol::time::{Now, SECOND};
 use tokio::time::Instant;
 
@@ -41,7 +43,7 @@ fn job(arguments: &[&'static str]) -> Job {
     let keys = transaction.declare().unwrap();
     let (transaction, declared) = (transaction.into(), keys.len());
     let scope =
-        Scope { transaction, keys: keys.into(), declared, pages: Default::default(), resources };
+        Scope { transaction, keys: keys.into(), declared, pages: Pages::new(64 << 20), resources };
     Job::new(scope, Instant::now() + Duration::from_secs(3600))
 }
 
@@ -117,6 +119,33 @@ async fn a_get_behind_a_lifetime_finds_no_key_alive_whose_deadline_is_before_tha
         let ran = wave.run(&mut values.clone(), &mut [Vec::new(), Vec::new()], marks, |_| true);
         assert_eq!(ran.is_ok(), counts);
     }
+}
+
+/// The script fails on the guess that stands for an element, so a run gets no further than its first missing page.
+#[tokio::test]
+async fn a_script_that_parses_an_element_of_each_of_many_long_lists_needs_few_runs() {
+    let source = "local sum = 0
+        for _, key in ipairs(KEYS) do sum = sum + redis.call('lindex', key, 2500) end return sum";
+    let job = job(&[source, "8", "a", "b", "c", "d", "e", "f", "g", "h"]);
+    let (pages, mut stored) = (job.scope.pages.clone(), BTreeMap::new());
+    let mut long_list = |slot| {
+        let short = Data::List(vec![b"1".to_vec(); 5000]).encode().unwrap();
+        let mut list = List::open(short.bytes.into()).unwrap();
+        let edition = Edition { recovered: Default::default(), time: 1 };
+        stored.extend(list.spill((slot, &mut Anchor::default()), (0, edition), |_| true));
+        Some(Content { kind: Kind::List, deadline: None, bytes: list.encode().unwrap() })
+    };
+    let values = Vec::from_iter((0..8).map(&mut long_list));
+    let histories = vec![History { written_at: None, script_time: None }; 8];
+    let shown = || Shown { values: values.clone(), histories: histories.clone() };
+    let (mut runner, mut ran) = (Runner::new(job, None, None), None);
+    for _ in 0..3 {
+        for (page, _) in pages.wanted() {
+            pages.supply(page, Some(stored[&page].clone()));
+        }
+        ran = Some(poll_fn(|context| runner.poll(context, shown())).await);
+    }
+    assert!(matches!(ran, Some(Ran::Done(sum, _)) if *sum == Reply::Integer(8)));
 }
 
 /// The last attempt took 1,000 s, so the next is expected to have its keys as long from now.

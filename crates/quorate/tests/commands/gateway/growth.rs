@@ -26,7 +26,8 @@ fn a_transaction_past_the_limit_is_refused_whatever_is_pipelined_around_it() {
             for key in ["old0", "old1"] {
                 assert!(peer.ask(&format!("SETRANGE {key} 1000000 x")).starts_with(':'));
             }
-            // The others wait for the settle, and then start together.
+            // The others wait for the settle, and then start together, on a connection that no wave has failed on.
+            let mut peer = Peer::connect(gateway.address);
             peer.send(&format!("SETTLE z\n{before}\n{request}\nSET z 2"));
             let replies = Vec::from_iter((0..queued + 4).map(|_| peer.reply()));
             let [.., refusal, last] = &replies[..] else { unreachable!() };
