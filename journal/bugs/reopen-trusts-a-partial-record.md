@@ -22,6 +22,7 @@ A link in a writable directory to a read-only medium would have stopped `rotate`
 
 **What stays.** A record that 0.5.0 planted can't be told from a true one, nor can a record beside a link that the command is not given. A record that lacks only erased charters looks complete. `--keep` covers all three.
 If an outdated copy has reopened and rotated, the copy with the latest record must run `reopen` before any other command, which would take the newer rotation for the whole history.
+Refusing those commands would block a revocation, so that stays, as `known_issue_another_command_forgets_an_erased_rotation_once_an_outdated_copy_has_reopened`.
 
 **The tests** are in `rotation::records`. Each failed with the program of 0.5.0. The mutants are `closed-charter-is-recorded` and `reopening-asks-no-server`.
 

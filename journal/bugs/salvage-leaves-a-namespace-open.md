@@ -24,7 +24,8 @@ So `cluster deliver` first shows the override to each waiting mate, and one that
 
 **The same kind elsewhere.** The inventory found a namespace only by a writer's credential. It now takes a revocation or a charter too, which every group has. `quorate dev` did not record its namespace.
 
-**What stays.** A member that is declared during an offline salvage, and returns on an empty disk before `cluster restore`, is not held. It completes a quorum only if 2f members kept their disks.
+**What stays.** A lost member that is down when an offline salvage is delivered, and returns before `cluster restore`, is not held. It completes a quorum only if 2f members kept their disks.
+Holding every lost member that merges beside one held peer lost, since a liar could then hold any rebuild. `known_issue_a_lost_member_that_misses_an_offline_salvage_serves_clients` shows it.
 A faulty server that has kept an old salvage, and calls its own disk lost, can make a lost mate hold its clients. It could stall that mate by silence too.
 
 **The tests** are `rotation::salvages`, which fail with the program of 0.5.0, and `a_salvage_that_a_stranger_brings_holds_clients_until_a_release`. The mutants are `offline-salvage-serves` and `offline-salvage-spares-a-mate`.

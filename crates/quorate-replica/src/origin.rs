@@ -20,7 +20,10 @@ pub fn mark_restored(config: &Config) -> anyhow::Result<()> {
     let dir = &config.data_dir;
     MarkerFile::remove_after(&config.runtime_dir, || {
         let marked = File::create(dir.join(RESTORE_MARK)).and_then(|_| sync(dir));
-        marked.with_context(|| format!("can't mark {dir:?}"))
+        // It creates no directory, since a volume that is mounted there later would hide the mark.
+        marked.with_context(|| {
+            format!("can't mark {dir:?}, which must hold the copy or be an empty directory")
+        })
     })
 }
 

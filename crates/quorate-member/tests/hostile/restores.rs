@@ -289,9 +289,8 @@ fn members_that_are_released_during_their_salvage_stay_released() {
     assert!((0..4).all(|member| !is_held(&group, member)));
 }
 
-/// Members 0 and 1 have lost their disks, and the salvage is for member 0 alone.
-#[test]
-fn a_salvage_that_a_stranger_brings_holds_clients_until_a_release() {
+/// Members 0 and 1 have lost their disks. A stranger brings a salvage for member 0 to those that are `told`.
+fn salvage_offline(told: &[usize]) -> Group {
     let mut group = Group::new();
     save(&mut group, 0..4, 1, "saved");
     (0..2).for_each(|member| group.wipe(member));
@@ -299,10 +298,25 @@ fn a_salvage_that_a_stranger_brings_holds_clients_until_a_release() {
     let (node, ticket) = (group.node(0), group.replicas[0].status().wait.unwrap().ticket);
     let body = incarnation::Override { node, ticket, remedy: incarnation::Remedy::Salvage };
     let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
-    for member in (0..4).rev() {
+    for &member in told {
         let stranger = group.call(member, key(77).public(), None);
         group.send(stranger, Request::Override { request: 1, order: signed.clone() });
     }
+    group
+}
+
+/// Member 1 was down when the salvage was delivered.
+#[test]
+#[should_panic(expected = "a quorum serves")]
+fn known_issue_a_lost_member_that_misses_an_offline_salvage_serves_clients() {
+    let mut group = salvage_offline(&[0]);
+    group.run(LONG_AGO);
+    assert!(!group.is_voting(1) || is_held(&group, 1), "a quorum serves");
+}
+
+#[test]
+fn a_salvage_that_a_stranger_brings_holds_clients_until_a_release() {
+    let mut group = salvage_offline(&[3, 2, 1, 0]);
     for _ in 0..2 {
         group.run(LONG_AGO);
         assert!((0..4).all(|member| group.is_voting(member)));

@@ -134,3 +134,13 @@ fn more_revocations_than_a_charter_lists_do_not_keep_a_namespace_closed() {
     dev.run("namespace reopen --owner copy --keep kept").ok();
     assert_left_out(&dev);
 }
+
+#[test]
+#[should_panic(expected = "the thief is still in")]
+fn known_issue_another_command_forgets_an_erased_rotation_once_an_outdated_copy_has_reopened() {
+    let dev = erase_a_rotation(["copy", FILE]);
+    dev.run("namespace reopen --owner copy").ok();
+    dev.run(&format!("namespace share kept {OWNER}")).ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
+    assert_ne!(dev.run("--config thief.toml get key").code, 0, "the thief is still in");
+}
