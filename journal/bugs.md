@@ -1,48 +1,88 @@
 # The list of bugs
 
-This is the current list, for anyone who tests Quorate. Each bug has a file in [bugs](bugs). A letter and a number name a bug that independent testers, all models, found in 0.2.0. Where its
-script still fails, or only a part of it is fixed, it is below. The scripts are [expected to fail](../tests/known-issues/README.md).
+This is the current list, for anyone who tests Quorate. [The README](../README.md#known-issues) has each open bug's test, and what a user can do about it. This page adds the causes, the figures and what was tried.
+Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug that independent testers, all models, found in 0.2.0. [Another entry](known-issues-of-0.5.0.md) sorts the older tests by what a fix would take.
 
-[Another entry](known-issues-of-0.5.0.md) sorts their tests by what a fix would take.
+## Lost data and wrong answers
 
-## Lost data, wrong answers and security
+| | Bug | Tried so far |
+|---|---|---|
+| Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
+| Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
+| Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
+| Going back | 0.5.0 changed its ledgers and kept the format's name, so 0.4.1 takes them for damage | Neither can be changed: [old-release-calls-an-upgraded-store-damaged](bugs/old-release-calls-an-upgraded-store-damaged.md) |
+|  | A Redis that is at its `maxmemory`, and has an eviction policy, evicts a few keys for the connection of `import --from` before that refuses it | Any connection does that |
+| A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md) |
 
-None is known.
+## Found in 0.5.0, with no fix tried
 
-## Stalls and limits that don't hold
+Independent testers, all models, showed these on the release's programs. The causes and the cures come from reading the code.
 
-| | Bug | Shown by | Tried so far |
-|---|---|---|---|
-| Dramatiq | Its stock script calls `KEYS` once in 1,000 calls after a process has stopped, and a script may not list keys | [test_known_issue_dramatiqs_stock_broker_fails_to_tidy_up](../tests/redis-clients/queues.py) | [The broker that avoids it](../docs/redis-clients.md#job-queues) |
-| Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
-| Old restores | After a restore by 0.4.1 or earlier, an erased charter that returns before `namespace reopen` can void unfinished writes. One blocks its key while a member is down, and those of two signers that the charter has forgotten block it with no fault | [known_issue_rival_writes_of_forgotten_signers_block_their_key_after_an_old_restore](../crates/quorate-member/tests/hostile/erased_charters.rs) | [old-restores-rival-writes-block-their-key](bugs/old-restores-rival-writes-block-their-key.md) |
-| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-member/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-member/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
-| K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate](../crates/quorate-engine/src/composite/window.rs) | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
-| Slow shared connections | A connection fails some payments if each takes over half of the timeout. [Changes of the map](switching-under-load.md) no longer showed that, but still more than double the p99 | [known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout](../crates/quorate-gateway/src/tests/crowds.rs) | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
-| A gateway's restart | A command that crosses its connection's close fails without having run. Under redis-py that needs a Unix socket, or a caller that stalls for 100 ms | `test_a_restart_in_place_loses_and_doubles_no_call` lets ioredis send it again, and no test expects it | [restarting-a-gateway](restarting-a-gateway.md#the-last-reply-and-the-close-travel-together) |
-| Bulk writes through two gateways | With ordered pipelines, 8,192 callers, a round trip of 30 ms and a busy machine, about one start in nine fails 1,000 to 2,000 `SET`s | `ORDERED=1 LOADS=set bench/main-job` with `--rtt 30` for its cluster, but no test | [large-attempts](large-attempts.md#what-still-fails) |
-| Busy backups | On 48 groups at 40,000 writes a second, `backup --follow` missed every hold. Its main thread now works half as much, which has not been tried at that size. A member that lags for over 35 s beside f liars makes a first step copy its whole group | No test | [speed of backups](speed-of-backups.md#steps-on-many-groups) |
-| Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
-| Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
-| Workers | With 32 endless scripts on a gateway, other scripts that need over 10 ms wait and can time out | [known_issue_many_endless_scripts_keep_a_slow_one_waiting](../crates/quorate/tests/commands/gateway/fairness.rs) | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
-| Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [known_issue_a_crowd_of_large_gets_fails_a_small_put](../crates/quorate-member/tests/hostile/slow_clients.rs) | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
-| Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed](../crates/quorate-member/tests/hostile/revocations.rs) | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
-| Voided record | If one member alone has a record that a rotation before 0.4.0 voided, and another is out at the upgrade, the rebuild or replacement of that other stalls. Calls on the key and listings fail | [known_issue_a_record_that_an_old_rotation_has_voided_stalls_a_rebuild](../crates/quorate-member/tests/hostile/erased_charters.rs) | Nothing: [voided-record-stalls-a-rebuild](bugs/voided-record-stalls-a-rebuild.md) |
-| Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | [known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_differ](../crates/quorate-member/tests/hostile/restores.rs) | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
-| Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
-| Void writes | On unmarked copies that pass for a power cut, an unfinished write can block its key once a namespace has had over 8,192 writers | [known_issue_unmarked_copies_drop_the_credentials_that_their_unfinished_writes_need](../crates/quorate-member/tests/hostile/credentials/restored.rs) | [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
-| Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | [known_issue_puts_starve_a_transaction_whose_busy_keys_hold_over_16_mib](../crates/quorate-engine/tests/transactions/hot_reads.rs) | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
-| Untraced seeds | Of 125,000 new seeds, 23 stalled. In five a merge never copied one voter's write, probably a revoked writer's, and one of those had no liar | No test | No fix: [stalled-seeds](stalled-seeds.md#the-sweeps-of-050) |
-| Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-member/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
-| Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or reboot can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-member/tests/hostile/passes.rs), [known_issue_a_saved_write_needs_a_writer_if_its_voters_heir_loses_its_disk](../crates/quorate-lab/src/sim/directed/switches.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
-| Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
-| Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost](../crates/quorate-lab/src/sim/directed.rs) | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
-| Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | [known_issue_calls_that_fill_different_members_queues_wait_for_each_other](../crates/quorate-lab/src/sim/directed/stalls.rs) | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
-| Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [known_issue_a_full_member_that_lacks_more_than_its_reserve_holds_does_not_merge](../crates/quorate-member/tests/hostile/space/peers.rs) | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
-| Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
-| Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-engine/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
-| Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as one that is 16 keys behind it. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
-| Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
+| | Bug | A likely cure |
+|---|---|---|
+| Expiring keys | `Owner::validate` ends a whole merged attempt if one of its keys expires, and the first try has no lead. About half of all rate-limited payments fail long after a pause. A snapshot counts an expiry as a change, so plain pipelined `GET`s fail too | Fail only the members whose keys are due, if they are the lesser part. Otherwise use the lead from the first try |
+| Starving merchant | A merged attempt waits for all of its payers' keys, and rivals always hold some, so a merchant loses 63 to 97% of its payments. Its home's thread also attracts other work: on dozens of busy gateways one got 146 of 1,200 a second | Once half of the keys are found, wait as long again, and go on without the lesser part. Shed only followers from a home, and move its own callers to another thread |
+| Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | Probably the cures above |
+| Wide `MGET`s | A read of over 16 keys locks them at its own gateway, so writers keep a quarter of their rate. A key's home also rests on each gateway's own history, so it can have two | Send every locking read home, and let the home announce its keys |
+| Deadlocked updates | A preempted attempt must write its key again, and queues behind an update of its own client, which waits 250 ms for that attempt. The rate falls to a fiftieth | Let an attempt's write pass an update that it blocks |
+| Homes | A home waits for consent for a quarter of its own timeout, and a dismissed write returns to it. Only the home applies the limit of 16 KiB, and a `SET` is shown no value. An origin never learns that a script is slow there. A link that has never failed takes jobs while it dials | Run a write at its own gateway once its home has failed it |
+| Halved waves | A new connection has seen no value's size, so its pipeline goes as one transaction. Each half reads its values again, and no reply renews the timeout | Size the next wave by the values that were read |
+| Scripts' missing keys | A run is shown an undeclared key or a missing page as empty. A script that raises an error on that finds one more in each run | Fetch more with each run |
+| Similar strings | Lua 5.1.5 hashes 32 bytes of a string, so the time grows with the square of their count | Hash every byte, as Redis does |
+| Slow `DEL`s | Values are read in waves of 4 MiB, one after another, so 120 MiB take over 30 rounds | Let those waves overlap |
+| Copies that stop fitting | A set stays copied while its member turns away its writes. A refused write pauses the fetches of its whole namespace, in every set | Take the set out again, and pause each set by itself |
+| Changes of the list | `cluster show` still lacks the group while an offline `abandon` is under way. Clients prefer a cached map whose addresses reach nobody. `Providers::check` compares only the sum of the providers' excess | Set the list aside, try the first map's addresses, and compare each provider's share |
+| Liars' costs | Invented head starts are searched at every tick. `FEW_AT_RISK` and `LONE_READS` count keys and not bytes. The ranking ignores late deferred values. Plain pulls are served at once, and charged to every follower | Count only what f+1 peers show, weigh by bytes, rank by that delay, and keep an account for each follower |
+| One stalled namespace | A newcomer adopts a set only once every namespace has merged. The commonest stall is [a revoked writer's write on one voter](stalled-seeds.md#the-commonest-in-the-product-a-write-that-is-neither-copied-nor-passed) | Let only that namespace wait. Its old owners must then keep its keys, which needs a model |
+| Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |
+
+## Older stalls, and limits that don't hold
+
+| | Bug | Tried so far |
+|---|---|---|
+| Dramatiq | Its stock script calls `KEYS` once in 1,000 calls after a process has stopped, and a script may not list keys | [The broker that avoids it](../docs/redis-clients.md#job-queues) |
+| Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
+| Old restores | After a restore by 0.4.1 or earlier, an erased charter that returns before `namespace reopen` can void unfinished writes. One blocks its key while a member is down, and those of two signers that the charter has forgotten block it with no fault | [old-restores-rival-writes-block-their-key](bugs/old-restores-rival-writes-block-their-key.md) |
+| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
+| K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
+| Slow shared connections | A connection fails some payments if each takes over half of the timeout. [Changes of the map](switching-under-load.md) no longer showed that, but still more than double the p99 | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
+| A gateway's restart | A command that crosses its connection's close fails without having run. redis-py's asyncio pool gives the name of the blocking one, which looks before it sends, and so is closed at the one moment that is sure to fail. On a Unix socket the old run also waits for a reply to be read, and accepts nobody for 5.5 s | [restarting-a-gateway](restarting-a-gateway.md#the-last-reply-and-the-close-travel-together) |
+| Busy backups | On 48 groups at 40,000 writes a second, `backup --follow` missed every hold, since a hold ignores how long its rounds take. Its main thread now works half as much, which has not been tried at that size. A member that lags for over 35 s beside f liars makes a first step copy its whole group | [speed of backups](speed-of-backups.md#steps-on-many-groups). Untried: size the hold from the last round, up to 750 ms |
+| Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | [crowds](crowds.md) |
+| Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
+| Workers | With 32 endless scripts on a gateway, other scripts that need over 10 ms wait and can time out | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
+| Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
+| Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
+| Voided record | If one member alone has a record that a rotation before 0.4.0 voided, and another is out at the upgrade, the rebuild or replacement of that other stalls. Calls on the key and listings fail | Nothing: [voided-record-stalls-a-rebuild](bugs/voided-record-stalls-a-rebuild.md) |
+| Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
+| Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
+| Void writes | On unmarked copies that pass for a power cut, an unfinished write can block its key once a namespace has had over 8,192 writers | [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
+| Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
+| Untraced seeds | Of 125,000 new seeds, 23 stalled, 17 of them in a merge. The rows on one stalled namespace, unreadable tops and lost votes have the traced causes | No fix: [stalled-seeds](stalled-seeds.md#the-sweeps-of-050) |
+| Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [stalled-seeds](stalled-seeds.md) |
+| Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or reboot can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
+| Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [client-on-ballots](client-on-ballots.md) |
+| Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
+| Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
+| Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
+| Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
+| Restores in little room | The pages of a deleted list leave records for a grace, and the restored ones have other names | [overwriting-in-little-room](overwriting-in-little-room.md) |
+| Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
+| Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as one that is 16 keys behind it. | [given-up-writes](given-up-writes.md#carrying) |
+| Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [given-up-writes](given-up-writes.md#carrying) |
+| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md) |
+| K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md) |
+| K30 | A liar can force one more merge on a replica that has rebooted onto an old disk which it can't detect. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md) |
+| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md) |
+| E6 | Django's `set_many` and django-redis's `delete_pattern` are one `MULTI`, and so are refused past a transaction's limits | [set-many-passes-a-transactions-limits](bugs/set-many-passes-a-transactions-limits.md) |
+|  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bugs/long-error-shifts-phpredis-replies.md) |
+| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bugs/overload-leaves-small-writes-unknown.md) |
+|  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bugs/empty-export-of-the-first-release.md) |
+| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md) |
+| K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
+|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired. It always does for a pipeline's wave that read over 32 keys: after all gateways died, 2,624 of 3,782 gets were refused, and [none before the speed work](testing-the-speed-work.md#one-cost) | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
+| D8 | Writes that are under way when a namespace fills can take it past its quota, by as much as its overdraft | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md) |
+| K34 | Hostile writers with no quota can fill the replicas that have room, if they have several namespaces or the only one, or the disks are unequal, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md) |
 
 ## Seen once or twice, with no script
 
@@ -54,31 +94,14 @@ None is known.
 
 ## Limits that stay
 
-The manual states each of these. For most, the journal argues that no fix is possible, or that it lies outside the threat model. For the others, such as K26 and K27, a fix would be a new
-mechanism or a feature, and none was built. They are open bugs all the same where they break a promise, and [the known issues](../docs/known-issues.md) list those.
+These break no promise. The manual states each, and the journal argues that no fix is possible, or that it lies outside the threat model.
 
 | | Limit | The argument |
 |---|---|---|
-| A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs), [known_issue_records_do_not_return_when_errors_pass_after_a_rescue](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
-| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-member/tests/hostile/mutual_merges.rs) |
-| K14 | Liars, lost disks and old disks that together pass 2f can lose writes. So can a wrong override, and a wrong `--assume-newest` forks the map | [false-override-loses-writes](bugs/false-override-loses-writes.md), [known_issue_vouching_for_old_disks_loses_a_write](../crates/quorate/tests/commands/restored.rs), [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
-| | A salvage waits for the operator's verdict on a key that one member holds and another says it has dropped. A wrong verdict brings the key back or loses it | [doubted-keys](doubted-keys.md), and [its test](../crates/quorate-member/tests/hostile/drops.rs) |
-| K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
-| K30 | A liar can force one more merge on a replica that has rebooted onto an old disk which it can't detect. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-member/tests/hostile/mutual_merges.rs), [known_issue_a_liar_forces_a_merge_and_then_ignores_it](../crates/quorate-member/tests/hostile/mutual_merges.rs) |
-| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-member/tests/hostile/credentials/merges.rs) shows it |
-| E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bugs/set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
-|  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bugs/long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
+| K14 | Liars, lost disks and old disks that together pass 2f can lose writes. So can a wrong override, and a wrong `--assume-newest` forks the map | [false-override-loses-writes](bugs/false-override-loses-writes.md), [test](../crates/quorate/tests/commands/restored.rs "known_issue_vouching_for_old_disks_loses_a_write"), [test](../crates/quorate/tests/commands/reserved_drafts.rs "known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map") |
+|  | A salvage waits for the operator's verdict on a key that one member holds and another says it has dropped. A wrong verdict brings the key back or loses it | [doubted-keys](doubted-keys.md), and [its test](../crates/quorate-member/tests/hostile/drops.rs) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bugs/small-differences-from-redis.md) |
-| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bugs/overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-member/tests/hostile/slow_clients.rs), [known_issue_a_write_that_is_under_way_when_its_link_slows_down_ends_as_unknown](../crates/quorate-member/tests/hostile/slow_clients.rs) |
-|  | A Redis that is at its `maxmemory`, and has an eviction policy, evicts a few keys for the connection of `import --from` before that refuses it | Any connection does that |
-|  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bugs/empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, which write each one replaces, and roughly when a key is deleted or expires | [servers-see-more-than-sizes](bugs/servers-see-more-than-sizes.md) |
-| A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs), [known_issue_a_slow_clock_and_a_slow_answer_shorten_a_lifetime](../crates/quorate-protocol/src/rules/clock.rs) |
-| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_namespace_that_changes_in_every_round_gets_no_copy](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_reader_holds_up_the_writes_of_its_own_namespace](../crates/quorate-member/tests/hostile/holds.rs) |
-| K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md), [known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try](../crates/quorate-engine/tests/transactions/limits.rs) |
-|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md), [known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_changed](../crates/quorate-engine/tests/transactions/limits.rs) |
-| D8 | Writes that are under way when a namespace fills can take it past its quota, by as much as its overdraft | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-member/tests/hostile/space.rs) shows it |
-| K34 | Hostile writers with no quota can fill the replicas that have room, if they have several namespaces or the only one, or the disks are unequal, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-member/tests/hostile/space.rs) |
 
 ## Leads that nobody has tried
 

@@ -67,7 +67,7 @@ Each line of the README's list and of [bugs.md](bugs.md) was read for a loss or 
 A tester, a model, found a verdict above for each of the four cases, and a row for each in the threat model. It agrees with them, and narrows one:
 the honest disk from after a delete helps only if its server [is running](doubted-keys.md#a-second-reading) during the salvage.
 
-It then read each line of [the known issues](../docs/known-issues.md), which have left the README. **None is a loss or a wrong answer** within the promised faults. These come nearest:
+It then read each line of [the known issues](../README.md#known-issues), which then had a page of their own. **None is a loss or a wrong answer** within the promised faults. These come nearest:
 
 | Line | Why it is neither |
 |---|---|

@@ -19,7 +19,6 @@ from harness import (
     CONTROL,
     OWNER,
     PORTS,
-    QUORATE,
     Cluster,
     Command,
     Err,
@@ -29,20 +28,9 @@ from harness import (
     verdict,
     wait_until,
 )
+from harness.liars import corrupt, has_lied, liars
 
 Outcome = tuple[bool, str]
-liars: list[Replica] = []
-
-
-def corrupt(replica: Replica, *mode: str | int) -> None:
-    replica.stop()
-    program = QUORATE.parent / "examples/faulty-replica"
-    replica.start(str(program), f"{replica.name}.toml", *map(str, mode))
-    liars.append(replica)
-
-
-def has_lied(replica: Replica) -> bool:
-    return "lied" in Path(f"{replica.name}.log").read_text().splitlines()
 
 
 def reported(cluster: Cluster, field: str) -> dict[str, object]:

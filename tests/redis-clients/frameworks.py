@@ -7,6 +7,7 @@ import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
+from unittest.mock import patch
 
 import django  # type: ignore[import-untyped]
 import flask
@@ -60,6 +61,20 @@ class Django(unittest.TestCase):
             with self.assertRaises(redis.ResponseError):
                 cache.set_many(values)
             self.assertEqual(cache.get_many(values), {})
+
+    def test_known_issue_set_many_is_refused_past_a_transactions_limits(self) -> None:
+        with self.assertRaisesRegex(redis.ResponseError, "the limit is"):
+            cache.set_many({f"too many{index}": "v" for index in range(8300)})
+
+    def test_known_issue_delete_pattern_is_refused_past_a_transactions_limits(self) -> None:
+        pages = RedisCache(URL, {})
+        # It is given the names, since other tests scan this namespace.
+        names = [f"page{index}" for index in range(9000)]
+        with (
+            patch.object(redis.Redis, "scan_iter", return_value=names),
+            self.assertRaisesRegex(redis.ResponseError, "8192 keys"),
+        ):
+            pages.delete_pattern("page*")
 
     def test_sessions(self) -> None:
         session = SessionStore()

@@ -76,6 +76,17 @@ input()
 stop.set()
 print(sum(counts))
 """
+# It counts until a call fails.
+COUNTING_ASYNCIO = """
+import asyncio, redis.asyncio
+async def count(client, n):
+    while await client.incr(f"asyncio{n}"):
+        pass
+async def main():
+    client = redis.asyncio.Redis(host="127.0.0.1", port=PORT, retry=None)
+    await asyncio.gather(*(count(client, n) for n in range(8)))
+asyncio.run(main())
+"""
 COUNTING_IOREDIS = """
 let stop = false;
 process.stdin.once("data", () => (stop = true));
@@ -238,6 +249,18 @@ class Restarts(unittest.TestCase):
                 self.wait_for_calls(library, callers)
                 answered = int(callers.communicate(b"\n", timeout=60)[0])
                 self.assertEqual((callers.returncode, answered), (0, self.counted(library)))
+
+    def test_known_issue_a_restart_in_place_fails_calls_of_redis_pys_asyncio_pool(self) -> None:
+        gateway = MANIFEST["gateways"][1]
+        port = gateway["address"].split(":")[1]
+        command = [sys.executable, "-c", COUNTING_ASYNCIO.replace("PORT", port)]
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as callers:
+            with suppress(AssertionError):
+                for _ in range(20):
+                    self.wait_for_calls("asyncio", callers)
+                    restart_in_place(gateway["pid"], ("127.0.0.1", int(port)))
+            callers.kill()
+            self.assertIn(b"redis.exceptions.ConnectionError", callers.communicate()[1])
 
     def counted(self, library: str) -> int:
         return sum(int(it or 0) for it in self.other.mget(f"{library}{n}" for n in range(8)))

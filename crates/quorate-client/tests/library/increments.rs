@@ -272,8 +272,8 @@ impl Meddler for Lagging {
     }
 }
 
-#[test]
-fn a_first_mark_waits_for_a_member_that_lags_beside_a_liar() {
+/// Begins a backup beside a liar and a member that lags, which catches up after 2 s if `lag_ends`.
+fn begin_beside_a_laggard(lag_ends: bool) {
     let (mut cluster, flags) =
         (TestCluster::start(1), [(); 2].map(|()| Arc::<AtomicBool>::default()));
     for (server, flag) in cluster.servers.iter_mut().zip(flags.clone()) {
@@ -286,11 +286,22 @@ fn a_first_mark_waits_for_a_member_that_lags_beside_a_liar() {
     let mut backup = std::thread::scope(|scope| {
         scope.spawn(|| {
             std::thread::sleep(Duration::from_secs(2));
-            flags[1].store(false, SeqCst);
+            flags[1].store(!lag_ends, SeqCst);
         });
         Backup::new(&cluster)
     });
     backup.values.clear();
     backup.step().unwrap();
     assert_eq!(backup.get("k"), None, "an old key was given as a change");
+}
+
+#[test]
+fn a_first_mark_waits_for_a_member_that_lags_beside_a_liar() {
+    begin_beside_a_laggard(true);
+}
+
+#[test]
+#[should_panic(expected = "an old key was given as a change")]
+fn known_issue_a_backup_copies_a_group_twice_if_a_member_keeps_lagging_beside_a_liar() {
+    begin_beside_a_laggard(false);
 }

@@ -172,8 +172,9 @@ mod tests {
 
     /// K36. The group serves ten operations a millisecond, and other clients keep thousands in flight.
     #[test]
+    #[should_panic(expected = "the rotation is starved")]
     fn known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate() {
-        for (others, most_a_second) in [(4096, 650), (16_384, 170)] {
+        let keys_a_second = |others: u64| {
             let (mut window, mut now, mut keys) = (Window::of_updates(0), 0, 0);
             window.fastest = MILLISECOND;
             for _ in 0..200 {
@@ -181,8 +182,10 @@ mod tests {
                 (now, keys) = (now + (others + size) * MILLISECOND / 10, keys + size);
                 (0..size).for_each(|_| window.ended(began, now, 0));
             }
-            assert!(keys * 1000 * MILLISECOND / now < most_a_second, "{keys} keys in {now} us");
-        }
+            keys * 1000 * MILLISECOND / now
+        };
+        let rates = [4096, 16_384].map(keys_a_second);
+        assert!(rates[0] >= 650 || rates[1] >= 170, "the rotation is starved: {rates:?}");
     }
 
     #[test]

@@ -232,3 +232,17 @@ fn a_wave_of_reads_fetches_again_only_the_keys_that_have_changed() {
         assert_eq!((new, gets.take()), (changed.split_whitespace().count(), 40 + new));
     }
 }
+
+/// No key has changed since, but its intent lists none of the hundred that it only read.
+#[test]
+#[should_panic(expected = "the reader waited")]
+fn known_issue_a_reader_waits_for_a_crashed_wave() {
+    let (mut world, client) = warm();
+    world.hold(|_, ask| ask == Ask::Commit);
+    drop(wave(&world, &client));
+    world.pass(20 * MILLISECOND);
+    world.crash();
+    world.pass(20 * SECOND);
+    let reader = world.client(false, PATIENCE);
+    world.wait(reader.snapshot(world.deadline(), names("total"))).expect("the reader waited");
+}

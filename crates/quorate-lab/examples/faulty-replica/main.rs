@@ -1,8 +1,10 @@
-//! The lying server of tests/liars: `faulty-replica CONFIG MODE [NUMBER [NUMBER]]`.
+//! The lying server of tests/liars and tests/known-issues:
+//! `faulty-replica CONFIG MODE [NUMBER [NUMBER]]`.
 //!
 //! It is a real replica, whose messages are changed as MODE says. Unlike the lab's attacks, each mode
 //! follows the plan of one script. It prints `lied` when it first departs from the truth.
 
+mod costs;
 mod fences;
 mod keys;
 mod reports;
@@ -16,7 +18,7 @@ use quorate_protocol::credential::Credential;
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::status::Status;
-use quorate_protocol::time::{Micros, Now, SECOND};
+use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::Request;
 
 /// What a fault can see and use.
@@ -123,6 +125,10 @@ fn fault(mode: &str, numbers: &[u64]) -> Option<Box<dyn Fault>> {
         ("padded-promises", &[headers, notices]) => Box::new(keys::Pads { headers, notices }),
         ("forged-offers", []) => Box::<keys::ForgesOffers>::default(),
         ("fences", &[place, liars]) => Box::new(fences::Fences::new(place, liars)),
+        ("head-starts", &[count]) => Box::new(costs::InventsHeadStarts::new(count as usize)),
+        ("false-tops", []) => Box::<costs::ListsFalseTops>::default(),
+        ("late-values", &[millis]) => Box::new(costs::DefersValues::new(millis * MILLISECOND)),
+        ("short-pulls", &[namespaces]) => Box::new(costs::PullsReports::new(namespaces as usize)),
         _ => return None,
     })
 }

@@ -10,10 +10,12 @@ use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::unsettled::{Ending, Unsettled};
 use quorate_protocol::incarnation::Condition;
+use quorate_protocol::map::{NodeId, Phase};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use crate::eras::{self, OWNER};
-use crate::group::{Group, LONG_AGO, NEVER, id, key};
+use crate::gains::install;
+use crate::group::{Group, LONG_AGO, NEVER, id, key, server};
 use crate::passes::{body, held, put, write};
 use crate::wired::Wired;
 use crate::writes::{self, Writer, item};
@@ -239,6 +241,35 @@ fn nothing_is_planted_through_a_merging_member() {
             assert_eq!(held(&scene.group, 2, 1), None, "{end:?}");
         }
     }
+}
+
+/// Whether member 3 comes to take a second namespace's write, once it has replaced a server that is down.
+fn newcomer_serves_another_namespace(mut group: Group) -> bool {
+    let mut next = group.map.draft_next();
+    next.nodes.insert(NodeId(4), server(4));
+    let mut previous = next.layout.clone();
+    previous.groups.insert(0, vec![group.node(0), group.node(1), group.node(2), NodeId(4)]);
+    (next.phase, next.next_node) = (Phase::Switching { previous, since: next.epoch() }, 5);
+    group.wipe(3);
+    install(&mut group, next);
+    group.run(2 * LONG_AGO);
+    let (writer, item) = (group.writer(2), put(0, group.now));
+    write(&mut group, &writer, 3, item)
+}
+
+#[test]
+fn a_newcomer_serves_beside_a_revoked_writers_saved_write() {
+    let mut scene = Scene::ended(End::Revocation);
+    scene.keep_busy(0..4, 30 * SECOND);
+    assert!(newcomer_serves_another_namespace(scene.group));
+}
+
+/// One of the three voters has a revoked writer's write, which the newcomer can neither copy nor pass over.
+#[test]
+#[should_panic(expected = "every namespace waits")]
+fn known_issue_one_namespaces_stalled_merge_holds_up_a_change_for_all() {
+    let group = planted_late(End::Revocation).group;
+    assert!(newcomer_serves_another_namespace(group), "every namespace waits");
 }
 
 /// The members that answer have seen just what they would have if the write had been saved, so it must count.

@@ -85,6 +85,15 @@ fn one_key_that_two_members_cannot_read_stops_no_other_and_a_put_mends_it() {
 }
 
 #[test]
+#[should_panic(expected = "the group has stopped")]
+fn known_issue_two_members_with_damaged_disks_stop_their_group() {
+    let mut group = damage_replaced_records([0, 0]);
+    (0..2).for_each(|member| group.reboot_damaged(member));
+    group.run(20 * SECOND);
+    assert!(group.is_voting(0) || group.is_voting(1), "the group has stopped");
+}
+
+#[test]
 fn a_member_that_cannot_read_a_key_recovers_beside_a_lost_disk() {
     let mut group = damage_replaced_records([0, 1]);
     group.reboot_damaged(1);

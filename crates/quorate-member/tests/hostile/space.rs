@@ -197,6 +197,21 @@ fn a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it() {
     }
 }
 
+/// Members 0 and 3 each take eight writes that the other has yet to see, under a quota of ten.
+#[test]
+#[should_panic(expected = "it is past its quota")]
+fn known_issue_writes_that_are_under_way_take_a_namespace_past_its_quota() {
+    let mut group = group();
+    let writer = group.writer(1);
+    order(&mut group, 0, 1, Terms::Quota(10 * size(VALUE)));
+    group.set_script(|_, _, _| NEVER);
+    store(&mut group, &writer, 0..1, 0..8);
+    store(&mut group, &writer, 3..4, 8..16);
+    (8..16).for_each(|key| _ = repeat(&mut group, &writer, key));
+    let held = (0..16).filter_map(|key| record(&group, &writer, 0, key)).count();
+    assert!(held <= 11, "it is past its quota");
+}
+
 #[test]
 fn the_padded_delete_of_an_unpadded_record_does_not_grow_it() {
     let (mut group, writer) = over_quota();

@@ -241,3 +241,26 @@ fn an_unreadable_top_under_an_unfinished_write_blocks_no_key() {
         });
     });
 }
+
+/// A can't read an unfinished write that no other member has, and D is down. A writer is connected.
+#[test]
+#[should_panic(expected = "the key waits for D")]
+fn known_issue_an_unreadable_top_that_no_peer_has_blocks_its_key_while_a_member_is_down() {
+    super::passes(|world| {
+        world.part(A, ALL);
+        world.sign_put(0, 0);
+        world.ask(0, &[A]);
+        world.perform(3, Update, 1, ALL);
+        [0, 1, 3].into_iter().for_each(|user| world.stop_user(user));
+        world.run_for(2 * SECOND);
+        world.stop_server(D);
+        world.kill(&[A]);
+        world.damage_in_sight(A, 0);
+        world.join(A, ALL);
+        world.with_passes(|world| {
+            world.perform(2, Get, 0, ALL);
+            world.run_for(10 * SECOND);
+            world.expect_idle(2, "the key waits for D");
+        });
+    });
+}

@@ -9,6 +9,7 @@ use quorate_protocol::wire::{Reply, Request};
 
 use super::{WRITERS, as_owner, holds, put, with_small_limits, writer};
 use crate::group::{Group, NEVER, OPERATOR, key};
+use crate::writes::Writer;
 
 /// What repair takes, and what merges may add to that.
 const BOUND: usize = (2 + 16) * WRITERS;
@@ -61,14 +62,26 @@ fn a_client_gives_a_merging_replica_no_more_credentials_than_any_other() {
     assert_eq!(writers_at(&mut group, 3), 2 * WRITERS);
 }
 
-#[test]
-fn a_merge_does_not_end_without_a_credential_that_it_had_no_room_for() {
+/// A liar has filled member 3's room for credentials, and its merge needs one more.
+fn lacking_a_credential() -> (Group, Writer) {
     let mut group = begin_merge();
     flood_from_a_peer(&mut group);
     group.set_script(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
     let late = writer(&group, 0);
     assert!(matches!(put(&mut group, &late, 0, (0, 1)), Reply::Voted(_)));
     group.run(10 * SECOND);
+    (group, late)
+}
+
+#[test]
+#[should_panic(expected = "the merge waits")]
+fn known_issue_an_owner_and_a_liar_stall_a_merge_with_credentials() {
+    assert!(lacking_a_credential().0.is_voting(3), "the merge waits");
+}
+
+#[test]
+fn a_merge_does_not_end_without_a_credential_that_it_had_no_room_for() {
+    let (mut group, late) = lacking_a_credential();
     assert!(!group.is_voting(3) && !holds(&group, 3, 0));
 
     let order = Order { namespace: late.namespace, serial: 1, terms: Terms::Evicted };
