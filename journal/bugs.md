@@ -3,13 +3,15 @@
 This is the current list, for anyone who tests Quorate. [The README](../README.md#known-issues) has each open bug's test, and what a user can do about it. This page adds the causes, the figures and what was tried.
 Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug that independent testers, all models, found in 0.2.0. [Another entry](known-issues-of-0.5.0.md) sorts the older tests by what a fix would take.
 
-## Lost data and wrong answers
+## Lost data, wrong answers and security
 
 | | Bug | Tried so far |
 |---|---|---|
 | Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
 | Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
 | Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
+| Closing a namespace | Once an outdated copy of the owner's file has reopened, `share` or `revoke` with the latest copy takes that rotation for the whole history. A lost member that is down when an offline salvage is delivered is not held | [reopen-trusts-a-partial-record](bugs/reopen-trusts-a-partial-record.md), [salvage-leaves-a-namespace-open](bugs/salvage-leaves-a-namespace-open.md) |
+| A repeated data key | If clocks were fast only after a restore's copies were made, and the owner's record is lost, a later rotation repeats an erased key if it begins in the very second of that one's number. **It has no test, and so no line in the README** | [reopening-repeats-a-data-key](bugs/reopening-repeats-a-data-key.md) |
 | Going back | 0.5.0 changed its ledgers and kept the format's name, so 0.4.1 takes them for damage | Neither can be changed: [old-release-calls-an-upgraded-store-damaged](bugs/old-release-calls-an-upgraded-store-damaged.md) |
 |  | A Redis that is at its `maxmemory`, and has an eviction policy, evicts a few keys for the connection of `import --from` before that refuses it | Any connection does that |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md) |
@@ -27,7 +29,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Deadlocked updates | A preempted attempt must write its key again, and queues behind an update of its own client, which waits 250 ms for that attempt. The rate falls to a fiftieth | Let an attempt's write pass an update that it blocks |
 | Homes | A home waits for consent for a quarter of its own timeout, and a dismissed write returns to it. Only the home applies the limit of 16 KiB, and a `SET` is shown no value. An origin never learns that a script is slow there. A link that has never failed takes jobs while it dials | Run a write at its own gateway once its home has failed it |
 | Halved waves | A new connection has seen no value's size, so its pipeline goes as one transaction. Each half reads its values again, and no reply renews the timeout | Size the next wave by the values that were read |
-| Scripts' missing keys | A run is shown an undeclared key or a missing page as empty. A script that raises an error on that finds one more in each run | Fetch more with each run |
+| Scripts' missing keys | A run is shown an undeclared key as absent. A script that raises an error on that finds one more in each run | Fetch more with each run |
 | Similar strings | Lua 5.1.5 hashes 32 bytes of a string, so the time grows with the square of their count | Hash every byte, as Redis does |
 | Slow `DEL`s | Values are read in waves of 4 MiB, one after another, so 120 MiB take over 30 rounds | Let those waves overlap |
 | Copies that stop fitting | A set stays copied while its member turns away its writes. A refused write pauses the fetches of its whole namespace, in every set | Take the set out again, and pause each set by itself |
