@@ -89,10 +89,13 @@ impl Retirement {
             let since = idle_since.filter(|_| !it.is_amid_transaction)?;
             return Some((Verdict::Serve, since + idle, Verdict::Close));
         }
-        let latest = *self.wanted_since.get_or_insert(now) + PATIENCE;
+        let since = *self.wanted_since.get_or_insert(now);
+        let latest = since + PATIENCE;
         let (meanwhile, until) = match it.library.resends_pipelines() {
             // A library that reconnects in silence would commit without its `WATCH`.
             _ if it.is_amid_transaction => (Verdict::Serve, latest),
+            // A refusal tells its caller more than a close does.
+            false if it.has_input => (Verdict::Serve, since + it.timeout),
             // Callers may share it, and then it never falls silent.
             false => (Verdict::Serve, now),
             true if it.has_input => (Verdict::Serve, latest),

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, sleep};
+use futures_util::future::try_join;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Fate, Gateway, Peer};
+use super::{Fate, Gateway, Peer, each};
 use crate::limits::{DEFAULT_TIMEOUT, PATIENCE};
 
 const LIBRARIES: [&str; 5] = ["phpredis", "redis-py", "go-redis", "node-redis", "ioredis"];
@@ -100,6 +101,19 @@ async fn the_next_write_is_refused_in_time_and_the_close_follows_at_once() {
         assert_eq!(peer.codes("INCR a").await, "-NOTAPPLIED");
         assert_eq!(peer.replies_until_closed().await, "", "{library}");
         assert!(began.elapsed() <= DEFAULT_TIMEOUT / 2, "{library}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_of_a_long_pipeline_that_comes_next_is_answered_before_the_close() {
+    for library in LIBRARIES {
+        let (_gateway, peer) = failed(library, Fate::Shed(10)).await;
+        let (mut reader, mut writer) = tokio::io::split(peer.stream);
+        let (commands, mut replies) = (each("INCR", 6000), String::new());
+        let sent = writer.write_all(commands.as_bytes());
+        let both = try_join(sent, reader.read_to_string(&mut replies));
+        timeout(PATIENCE, both).await.expect("it closes").unwrap();
+        assert_eq!(replies.matches("-NOTAPPLIED").count(), 6000, "{library}");
     }
 }
 
