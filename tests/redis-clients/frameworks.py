@@ -56,7 +56,7 @@ class Django(unittest.TestCase):
         self.assertEqual(cache.get_or_set("visits", 7), 7)
 
     def test_set_many_past_a_transactions_limits_raises_and_stores_nothing(self) -> None:
-        for count, size in [(10, 30_000), (8300, 1)]:
+        for count, size in [(10, 500_000), (8300, 1)]:
             values = {f"many{count}.{index}": "v" * size for index in range(count)}
             with self.assertRaises(redis.ResponseError):
                 cache.set_many(values)
