@@ -19,4 +19,6 @@ Dead keys take room for a grace, so a restore can still fail for room. It has th
 
 **Another bug.** The random test of mending made `sweep_lists` fail as `Undeclared`. The sweep locked an owner for which an earlier transaction had left a spill, adopted that, and so declared its anchor twice. A sweep now adopts no spill.
 
+**Wrong guess.** That a restore's success shows that its lists fit. Five that were written together passed the quota through the overdraft, and the mutant escaped. The test now reads the usage.
+
 **Tests.** `bulk/overwrites.rs`, `a_killed_restore_keeps_its_point_and_takes_it_again` and `a_shard_of_the_same_namespace_reads_only_the_parts_that_it_needs`. Their mutants are in `backups.toml`.

@@ -13,23 +13,29 @@ use super::points::{elements, with_a_key};
 use super::snapshots::put_all;
 use super::*;
 
-/// Sets the quota to this many hundredths of what the namespace takes.
-fn limit(cluster: &TestCluster, percent: u64) {
+/// What the namespace takes, once the servers nearly agree on that.
+fn used(cluster: &TestCluster) -> u64 {
     let (mut admin, namespace, began) =
         (cluster.admin(), cluster.client().namespace(), Instant::now());
-    let used = loop {
+    loop {
         let all =
             admin.usage(Some(namespace), PATIENCE).into_values().map(|it| it.unwrap()[0].bytes);
         let all = Vec::from_iter(all);
         let (least, most) = (all.iter().min().unwrap(), all.iter().max().unwrap());
         if most - least <= most / 200 {
-            break *most;
+            return *most;
         }
         assert!(began.elapsed() < 4 * PATIENCE, "{all:?}");
-    };
-    let order = Order { namespace, serial: 1, terms: Terms::Quota(used * percent / 100) };
+    }
+}
+
+/// Sets the quota to this many hundredths of that, and gives it.
+fn limit(cluster: &TestCluster, percent: u64) -> u64 {
+    let (namespace, quota) = (cluster.client().namespace(), used(cluster) * percent / 100);
+    let order = Order { namespace, serial: 1, terms: Terms::Quota(quota) };
     let order = Signed::new(&cluster.map.cluster, &cluster.operator, order);
-    assert!(admin.deliver_order(&order, PATIENCE).values().all(Result::is_ok));
+    assert!(cluster.admin().deliver_order(&order, PATIENCE).values().all(Result::is_ok));
+    quota
 }
 
 fn line(number: usize) -> Vec<u8> {
@@ -50,7 +56,7 @@ fn long_lists_that_have_changed_fit_the_quota_that_they_had() {
     let names = ["appended", "prepended", "popped", "edited", "expiring"];
     names.iter().for_each(|name| push(&client, name, &wanted));
     succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
-    limit(&cluster, 104);
+    let quota = limit(&cluster, 104);
     client.execute(List::new(names[0]).push_back(["mistake"])).wait().unwrap();
     client.execute(List::new(names[1]).push_front(["mistake"])).wait().unwrap();
     client.execute(List::new(names[2]).trim(50, -50)).wait().unwrap();
@@ -61,6 +67,8 @@ fn long_lists_that_have_changed_fit_the_quota_that_they_had() {
         assert!(elements(&client, name) == wanted, "{name}");
         assert_eq!(client.get_content(name).wait().unwrap().unwrap().deadline, None);
     }
+    // Writes that are under way together can pass it.
+    assert!(used(&cluster) <= quota);
 }
 
 /// Its pages have left records for a grace, and the new ones have other names.

@@ -228,6 +228,16 @@ fn a_backup_that_has_no_room_for_its_changes_still_prunes() {
 
 #[test]
 fn a_point_keeps_its_files_until_its_restore_ends() {
+    // It has begun to write, and is about to read the backup again.
+    prune_beside_a_restore_that_has_said("Deleted");
+}
+
+#[test]
+fn a_point_keeps_its_files_before_its_restore_has_a_bookmark() {
+    prune_beside_a_restore_that_has_said("Waiting");
+}
+
+fn prune_beside_a_restore_that_has_said(word: &str) {
     let cluster = with_a_key(1);
     let (client, here) = (cluster.client(), cluster.dir.path());
     client.put("balance", "good").wait().unwrap();
@@ -238,8 +248,7 @@ fn a_point_keeps_its_files_until_its_restore_ends() {
     let mut line = command(&cluster, here, "restore b --identity key --overwrite");
     let mut restore = Running(line.stderr(Stdio::piped()).spawn().unwrap());
     let mut said = BufReader::new(restore.0.stderr.take().unwrap()).lines().map(Result::unwrap);
-    // It has begun to write, and is about to read the backup again.
-    assert!(said.any(|line| line.starts_with("Deleted")));
+    assert!(said.any(|line| line.starts_with(word)));
     kill_process(Pid::from_child(&restore.0), Signal::STOP).unwrap();
     let mut backup = follow(&cluster, " --keep 1s");
     for _ in 0..3 {
@@ -312,6 +321,12 @@ fn no_point_takes_its_time_from_a_wrong_clock() {
         let time = humantime::parse_rfc3339(time.as_str().unwrap()).unwrap();
         let time = time.duration_since(UNIX_EPOCH).unwrap().as_micros() as u64;
         assert!((began..Now::read().wall).contains(&time), "{said}");
+        // A point's instant follows its ranges, however long those took.
+        let directory = cluster.dir.path().join(options.split(' ').next().unwrap());
+        for range in files(&directory, "range-") {
+            let written = range.metadata().unwrap().modified().unwrap();
+            assert!(written <= UNIX_EPOCH + Duration::from_micros(time), "{said}");
+        }
     }
 }
 
