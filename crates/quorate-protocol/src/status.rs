@@ -37,7 +37,8 @@ pub struct Status {
     pub stuck: Vec<Stuck>,
     /// For a client, how many keys of its namespace are in the index, dead ones included.
     pub records: Option<u64>,
-    /// Whether it has, in this epoch, once caught up with each group that it copies slots from.
+    /// Whether it has, in this epoch, once caught up with each group that it copies slots from, and still has room to
+    /// keep up.
     pub copied: bool,
     /// A guess at the seconds until it has caught up, if it is behind and making progress.
     pub seconds_left: Option<u64>,

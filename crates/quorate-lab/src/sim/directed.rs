@@ -7,6 +7,8 @@ mod absorption;
 mod damage;
 mod drops;
 mod eras;
+#[cfg(test)]
+mod gains;
 mod joins;
 mod offers;
 #[cfg(test)]

@@ -41,6 +41,8 @@ pub(super) struct Agenda {
     untried: Table<Id, Micros>,
     /// Those that have been offered to writers.
     offered: BTreeSet<Id>,
+    /// Those whose last lookups ended while there was no room.
+    turned_away: BTreeSet<Id>,
     /// One that more than f members have lost, and those members.
     lost: Option<(Id, Vec<usize>)>,
     /// One that had no current candidate in its last lookup, which needed every member, and those that disagreed.
@@ -60,6 +62,7 @@ impl Agenda {
             later,
             untried: table(seed),
             offered,
+            turned_away: BTreeSet::new(),
             lost: None,
             disputed: None,
             witnesses: BTreeMap::new(),
@@ -156,6 +159,7 @@ impl Agenda {
     pub(super) fn done(&mut self, id: &Id) {
         self.items.remove(id);
         self.offered.remove(id);
+        self.turned_away.remove(id);
         self.note_losers(*id, None);
         self.note_dispute(*id, None);
         self.note_witnesses(*id, &[]);
@@ -187,6 +191,15 @@ impl Agenda {
 
     pub(super) fn losers(&self) -> Option<&[usize]> {
         self.lost.as_ref().map(|(_, members)| &members[..])
+    }
+
+    pub(super) fn note_room(&mut self, id: Id, has_room: bool) {
+        _ = if has_room { self.turned_away.remove(&id) } else { self.turned_away.insert(id) };
+    }
+
+    /// Whether some key waits for room.
+    pub(super) fn lacks_room(&self) -> bool {
+        !self.turned_away.is_empty()
     }
 
     pub(super) fn note_offer(&mut self, id: Id) {

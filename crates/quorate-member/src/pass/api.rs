@@ -35,8 +35,8 @@ pub trait Host {
     /// Whether the namespace's quota admits more writes. Those that are decided need no room in it.
     fn is_within_quota(&self, namespace: &Namespace) -> bool;
 
-    /// Whether the disk has lately had no room for a write of the namespace.
-    fn is_full(&self, namespace: &Namespace) -> bool;
+    /// Whether the disk has lately had no room for a write of the namespace, in the set that has `slot`.
+    fn is_full(&self, namespace: &Namespace, slot: usize) -> bool;
 
     /// Takes room on the disk for a write that is about to be staged, if there is any. A merge may take more.
     fn take_room(&self, write: &HashedWrite, is_merge: bool) -> bool;

@@ -483,6 +483,11 @@ impl Passes {
         self.namespaces.iter().all(|it| it.has_merged() || it.waits_for_writer(now, &self.view))
     }
 
+    /// Whether some merge has found no room for keys, and has not caught up since.
+    pub fn lacks_room(&self) -> bool {
+        self.namespaces.iter().any(Pass::lacks_room)
+    }
+
     /// Whether every merge has ended on disk, with the same exception.
     pub fn has_resumed(&self, now: Micros) -> bool {
         self.namespaces.iter().all(|it| it.has_resumed() || it.waits_for_writer(now, &self.view))

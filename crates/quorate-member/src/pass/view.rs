@@ -7,7 +7,7 @@ use quorate_protocol::crypto::{Cluster, Digest, SecretKey};
 use quorate_protocol::formats::horizon::Scope;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Epoch, NodeId, slot};
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Id, Namespace};
 use quorate_protocol::rules::pass::{Allowances, count_as_lost};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::Micros;
@@ -56,6 +56,14 @@ pub(super) struct Context<'a> {
     pub(super) now: Micros,
     pub(super) view: &'a View,
     pub(super) host: &'a dyn Host,
+}
+
+impl Context<'_> {
+    /// Whether these slots' writes of a namespace have lately found no room.
+    pub(super) fn is_full(self, namespace: &Namespace) -> bool {
+        let first = self.view.group.scope.slots.first();
+        first.is_some_and(|slot| self.host.is_full(namespace, slot.into()))
+    }
 }
 
 impl View {

@@ -11,6 +11,7 @@ use quorate_protocol::formats::batch::HashedBatch;
 use quorate_protocol::formats::era::REGISTER_ID;
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::map::{GroupId, Phase, slot};
 use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::{Storage, size};
 use quorate_protocol::time::{Micros, SECOND};
@@ -18,7 +19,7 @@ use quorate_protocol::wire::{Refusal, Reply};
 
 /// How many writers of its own speed may share the disk's last free space.
 const RIVALS: u64 = 32;
-/// Once a peer's write has found no room, no others of its namespace are fetched for this long,
+/// Once a peer's write has found no room, no others of its namespace are fetched from that group for this long,
 /// unless room comes free.
 const FETCH_PAUSE: Micros = 5 * SECOND;
 
@@ -34,9 +35,9 @@ pub(super) struct Admissions {
     from_peers: u64,
     /// How many writes that may add keys wait for a commit to begin, and how many the commit in flight has.
     new_keys: [u64; 2],
-    /// When fetches may go on, for each namespace that has had no room for one, and what was left of the
-    /// reserve then.
-    turned_away: BTreeMap<Namespace, (Micros, u64)>,
+    /// When fetches may go on, for each namespace and [source](Replica::source_of) that has had no room for one, and
+    /// what was left of the reserve then.
+    turned_away: BTreeMap<(Namespace, GroupId), (Micros, u64)>,
 }
 
 fn size_of_batch(batch: &HashedBatch) -> u64 {
@@ -211,16 +212,26 @@ impl<S: Storage> Replica<S> {
             admissions.from_peers += bytes;
             admissions.new_keys[0] += 1;
         } else {
-            admissions
-                .turned_away
-                .insert(namespace, (self.now.steady + FETCH_PAUSE, occupancy.room.reserve_left));
+            let paused = (namespace, self.source_of(slot(&write.key().id)));
+            let until = self.now.steady + FETCH_PAUSE;
+            admissions.turned_away.insert(paused, (until, occupancy.room.reserve_left));
         }
         has_room
     }
 
-    /// Whether that has lately failed for `namespace`.
-    pub(crate) fn has_turned_away(&self, namespace: &Namespace) -> bool {
-        self.serving.admissions.borrow().turned_away.contains_key(namespace)
+    /// Whether that has lately failed for `namespace`, in the set that has `slot`.
+    pub(crate) fn has_turned_away(&self, namespace: &Namespace, slot: usize) -> bool {
+        let paused = (*namespace, self.source_of(slot));
+        self.serving.admissions.borrow().turned_away.contains_key(&paused)
+    }
+
+    /// The group that had a slot before the change under way. Keys that a member gains may never fit, and must not
+    /// hold up those of its own group.
+    fn source_of(&self, slot: usize) -> GroupId {
+        match &self.state.map.phase {
+            Phase::Switching { previous, .. } => previous.slots[slot],
+            Phase::Settled | Phase::Copying { .. } => self.state.map.layout.slots[slot],
+        }
     }
 
     /// The commit that has just begun counts the peers' writes from now on.

@@ -87,7 +87,7 @@ pub(crate) enum Source {
     /// It comes from a peer.
     Repair,
     Merge,
-    /// It is of a slot that a serving member copies for a change, which can still be called off.
+    /// It is of a slot that its group gains in a change, which can still be called off.
     Gain,
 }
 

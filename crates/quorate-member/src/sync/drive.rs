@@ -40,15 +40,15 @@ impl<S: Storage> Host for Replica<S> {
         !matches!(self.shortage(*namespace), Some(Refusal::OverQuota | Refusal::OverShare))
     }
 
-    fn is_full(&self, namespace: &Namespace) -> bool {
-        self.has_turned_away(namespace)
+    fn is_full(&self, namespace: &Namespace, slot: usize) -> bool {
+        self.has_turned_away(namespace, slot)
     }
 
     fn take_room(&self, write: &HashedWrite, is_merge: bool) -> bool {
         let map = &self.state.map;
-        let is_gain = matches!(map.phase, Phase::Copying { .. })
-            && (self.state.me.and_then(|me| map.layout.group_with(me)))
-                .is_some_and(|own| own != map.layout.group_of(&write.key().id));
+        let is_gain = matches!(&map.phase, Phase::Copying { next }
+            if (self.state.me.and_then(|me| next.group_with(me)))
+                .is_some_and(|own| own != map.layout.group_of(&write.key().id)));
         let usual = if is_merge { Source::Merge } else { Source::Repair };
         self.admit_from_peer(write, if is_gain { Source::Gain } else { usual })
     }

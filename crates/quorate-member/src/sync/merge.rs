@@ -315,9 +315,15 @@ impl<S: Storage> Replica<S> {
         })
     }
 
-    /// Whether it has once caught up with each group that it takes slots from.
+    /// Whether it has once caught up with each group that it takes slots from, and still has room to keep up.
     pub(super) fn has_copied(&self) -> bool {
         let mut new = self.sets.in_role(Role::Newcomer);
-        self.state.me.is_some() && new.all(|set| self.peers.merge.copied.contains(&set.serial))
+        self.state.me.is_some()
+            && new.all(|set| self.peers.merge.copied.contains(&set.serial))
+            && !self.lacks_room_for_copy()
+    }
+
+    pub(super) fn lacks_room_for_copy(&self) -> bool {
+        self.sets.in_role(Role::Newcomer).any(|set| set.passes.lacks_room())
     }
 }

@@ -247,7 +247,8 @@ impl<S: Storage> Replica<S> {
         let report = &self.peers.report;
         let is_catching_up = report.is_behind || self.is_merging() || !self.has_copied();
         let lacks_room = self.peers.iter().any(|follower| follower.skipped.is_some())
-            || report.holdups.values().any(|holdup| holdup.cause == Cause::Full);
+            || report.holdups.values().any(|holdup| holdup.cause == Cause::Full)
+            || self.lacks_room_for_copy();
         let mut standing = self.sessions.standing().clone();
         // The feeds show no lag for peers that it can't reach.
         standing.behind |= lacks_room || !self.is_informed();

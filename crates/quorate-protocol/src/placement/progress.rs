@@ -20,6 +20,8 @@ pub enum Why {
     OtherMap,
     #[error("is copying")]
     Copying,
+    #[error("has no room for the keys that it gains")]
+    NoRoom,
     #[error("is merging")]
     Merging,
     #[error("runs on a copy of its disk")]
@@ -74,7 +76,7 @@ pub fn progress(map: &Map, reports: &Reports) -> Progress {
         Phase::Copying { .. } => {
             for members in gainers(map).values() {
                 let late = unready(members, |status| match status.standing.condition {
-                    _ if !status.copied => Some(Why::Copying),
+                    _ if !status.copied => lacks_room(status).or(Some(Why::Copying)),
                     Condition::Voting if status.standing.is_restored => Some(Why::Restored),
                     Condition::Voting => None,
                     Condition::Unproven | Condition::Lost => Some(Why::Merging),
@@ -106,11 +108,16 @@ pub fn progress(map: &Map, reports: &Reports) -> Progress {
 }
 
 /// Judges a copy that the operator wants to skip. A switch can't be abandoned, and can have only f
-/// of a group swapped, so all but f of each group's gainers must show that they exist.
+/// of a group swapped, so all but f of each group's gainers must show that they exist. Nor may
+/// more have run out of room, since their merges could not end.
 pub fn progress_without_copy(map: &Map, reports: &Reports) -> Progress {
-    let absent = gainers(map).into_values().map(|group| unready(map, reports, &group, |_| None));
+    let absent = gainers(map).into_values().map(|group| unready(map, reports, &group, lacks_room));
     let blockers = absent.filter(|absent| absent.len() > map.faults()).flatten().collect();
     Progress { blockers, stragglers: Vec::new() }
+}
+
+fn lacks_room(status: &Status) -> Option<Why> {
+    (status.lacks_room && !status.copied).then_some(Why::NoRoom)
 }
 
 /// The members that do not answer with `map`, or that `lack` finds fault with.

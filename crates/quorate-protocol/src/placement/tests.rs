@@ -222,3 +222,15 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn no_copy_is_skipped_into_a_group_that_has_run_out_of_room() {
+    let copying = revised(&start(1, &fleet(4)), &fleet(8));
+    let mut reports = all_ready(&copying);
+    for (node, may_go_on) in [(4, true), (5, false)] {
+        let report = reports.get_mut(&NodeId(node)).unwrap();
+        (report.copied, report.lacks_room) = (false, true);
+        assert_eq!(progress_without_copy(&copying, &reports).may_go_on(), may_go_on);
+    }
+    assert_eq!(blockers(&copying, &reports), [(4, Why::NoRoom), (5, Why::NoRoom)]);
+}

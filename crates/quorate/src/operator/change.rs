@@ -34,6 +34,8 @@ const LEAST_GRACE: Duration = Duration::from_secs(2);
 /// locks while too few others answer. A rival command that has those locks shows its map far sooner.
 const LOCK_GRACE: Duration = Duration::from_secs(10);
 const HOLDUPS_SHOWN: usize = 5;
+const SIGNED_SWITCH: &str = "  The switch has been signed, so no other map can come before it. \
+                             `apply --skip-copy` delivers it unless a group lacks room";
 
 /// Where the operator's key is.
 #[derive(Debug)]
@@ -121,16 +123,16 @@ impl Change {
 
     /// Puts into force the map that was signed with no network, if there is one. Returns why the command
     /// ends here, if it must.
-    pub fn release_pending(&mut self, patience: Patience) -> anyhow::Result<Option<Outcome>> {
+    pub fn release_pending(&mut self, pace: Pace) -> anyhow::Result<Option<Outcome>> {
         let Some(body) = self.ledger.pending().map(|pending| (*pending.map).clone()) else {
             return Ok(None);
         };
         let consent = match placement::proceed(self.map()) {
-            _ if patience.assume_newest => Consent::Assumed,
+            _ if pace.patience.assume_newest => Consent::Assumed,
             Some(next_step) if next_step == body => Consent::OneGroup,
             _ => Consent::EveryGroup,
         };
-        self.release(body, consent, patience.deadline())
+        self.release(body, consent, pace.skip_copy, pace.patience.deadline())
     }
 
     /// Whether a switch has been signed that no server is known to have.
@@ -217,16 +219,14 @@ impl Change {
         let mut next = first;
         loop {
             if let Some(body) = next {
-                if let Some(outcome) = self.release(body, consent, deadline)? {
+                if let Some(outcome) = self.release(body, consent, pace.skip_copy, deadline)? {
                     return Ok(outcome);
                 }
                 if consent == Consent::EveryGroup {
                     consent = Consent::OneGroup;
                 }
             }
-            let skip = pace.skip_copy && matches!(self.map().phase, Phase::Copying { .. });
-            let judge = if skip { placement::progress_without_copy } else { placement::progress };
-            if !self.wait(judge, deadline)? {
+            if !self.wait(pace.skip_copy, deadline)? {
                 return Ok(Outcome::TimedOut);
             }
             next = placement::proceed(self.map());
@@ -241,6 +241,7 @@ impl Change {
         &mut self,
         body: MapBody,
         consent: Consent,
+        skip_copy: bool,
         deadline: Option<Instant>,
     ) -> anyhow::Result<Option<Outcome>> {
         loop {
@@ -249,6 +250,13 @@ impl Change {
             let Some(reached) = self.confirm_newest(&body, needs_quorum, deadline)? else {
                 return Ok(Some(Outcome::TimedOut));
             };
+            if self.is_early_switch(&body, skip_copy)? {
+                self.admin.unlock();
+                if !self.wait(skip_copy, deadline)? {
+                    return Ok(Some(Outcome::TimedOut));
+                }
+                continue;
+            }
             self.expect_unstarted(reached.keys().copied())?;
             let pending = self.ledger.pending().filter(|pending| *pending.map == body);
             let key = match &self.signer {
@@ -298,6 +306,22 @@ impl Change {
             }
             thread::sleep(REPORT_EVERY);
         }
+    }
+
+    /// Whether `body` begins a switch for which the servers are no longer ready. Much can have changed during a trip to
+    /// the signing machine, or a wait for locks.
+    ///
+    /// A switch that was signed offline can't be taken back. So `skip_copy` passes over servers that have died since,
+    /// or no other map could ever be signed.
+    fn is_early_switch(&mut self, body: &MapBody, skip_copy: bool) -> anyhow::Result<bool> {
+        let phases = (&self.map().phase, &body.phase);
+        if !matches!(phases, (Phase::Copying { .. }, Phase::Switching { .. })) {
+            return Ok(false);
+        }
+        let reports = self.reports()?;
+        let is_excused =
+            |it: &Holdup| skip_copy && self.has_pending_switch() && it.why != Why::NoRoom;
+        Ok(!judge(self.map(), &reports, skip_copy).blockers.iter().all(is_excused))
     }
 
     /// Waits until 2f+1 voting members of every group have given it their locks, at their addresses
@@ -369,19 +393,15 @@ impl Change {
         Ok(())
     }
 
-    /// Waits until `judge` finds the newest map's phase over. Returns false at the deadline.
-    fn wait(
-        &mut self,
-        judge: fn(&Map, &Reports) -> Progress,
-        deadline: Option<Instant>,
-    ) -> anyhow::Result<bool> {
+    /// Waits until the newest map's phase is over. Returns false at the deadline.
+    fn wait(&mut self, skip_copy: bool, deadline: Option<Instant>) -> anyhow::Result<bool> {
         let (epoch, began) = (self.map().epoch(), Instant::now());
         let (mut reported, mut advised, mut grace_ends) = (began, began, None);
         note(format_args!("epoch {epoch}: {}", phase_name(&self.map().phase)));
         loop {
             let reports = self.reports()?;
             self.expect_no_newer_map()?;
-            let (progress, now) = (judge(self.map(), &reports), Instant::now());
+            let (progress, now) = (judge(self.map(), &reports, skip_copy), Instant::now());
             if progress.may_go_on() {
                 let grace = began.elapsed().max(LEAST_GRACE);
                 if progress.stragglers.is_empty() || now >= *grace_ends.get_or_insert(now + grace) {
@@ -399,6 +419,9 @@ impl Change {
             if is_late || advised.elapsed() >= ADVISE_EVERY {
                 let advice = advice(self.map(), &progress, &reports);
                 advice.iter().for_each(note);
+                if !advice.is_empty() && self.has_pending_switch() {
+                    note(SIGNED_SWITCH);
+                }
                 let dir = self.ledger.home().dir();
                 if !advice.is_empty() && dir != "." {
                     note(format_args!("  Give those commands --dir {}", dir.display()));
@@ -439,6 +462,13 @@ impl Change {
             self.ledger.adopt(self.admin.map())?;
         }
         Ok(())
+    }
+}
+
+fn judge(map: &Map, reports: &Reports, skip_copy: bool) -> Progress {
+    match map.phase {
+        Phase::Copying { .. } if skip_copy => placement::progress_without_copy(map, reports),
+        _ => placement::progress(map, reports),
     }
 }
 
@@ -488,6 +518,10 @@ fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
         let (name, status) = (&map.nodes[node].name, reports.get(node));
         let swap = "if it is dead or lying, list a new server in its place and apply again";
         let text = match status.and_then(|status| status.wait.as_ref()) {
+            _ if *why == Why::NoRoom => format!(
+                "{why}; give it more disk space or memory, whichever is full, or delete keys, or run \
+                 `quorate cluster abandon`"
+            ),
             _ if status.is_some_and(|status| status.seconds_left.is_some()) => return None,
             None if *why == Why::Copying => format!(
                 "needs 2f+1 of each group that it copies from; if one's disks were restored, run \

@@ -103,7 +103,7 @@ impl Args {
             Command::Apply { pace, swap, providers } => {
                 let apply = if swap.never_started { Change::swap_unstarted } else { Change::apply };
                 let mut change = connect()?;
-                if let Some(outcome) = change.release_pending(pace.patience)? {
+                if let Some(outcome) = change.release_pending(pace)? {
                     return conclude(outcome, json);
                 }
                 // The list is read last, since each step so far may have found it stale.
@@ -120,13 +120,14 @@ impl Args {
                     "the switch has been signed, and a rival map could fork the cluster. Nothing was \
                      sent. Finish the change with `quorate cluster apply`, and then apply the old list"
                 );
-                if let Some(outcome) = change.release_pending(patience)? {
+                let pace = Pace { skip_copy: false, patience };
+                if let Some(outcome) = change.release_pending(pace)? {
                     return conclude(outcome, json);
                 }
                 let body = placement::abandon(change.map())
                     .context("only a change that is still copying can be abandoned")?;
                 let epoch = change.map().epoch();
-                let outcome = change.drive(Some(body), Pace { skip_copy: false, patience })?;
+                let outcome = change.drive(Some(body), pace)?;
                 if matches!(outcome, Outcome::TimedOut) && change.map().epoch() == epoch {
                     note("error: nothing was abandoned; run `quorate cluster abandon` again");
                     return Ok(Exit::Unavailable);

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -237,26 +237,62 @@ fn a_change_that_is_short_of_a_quorum_names_its_override() {
     assert_eq!(dev.run("get k").ok(), "v");
 }
 
+/// A machine with no network that has the operator's key.
+pub struct Vault {
+    dir: PathBuf,
+    online: PathBuf,
+}
+
+impl Vault {
+    pub fn take_key(dev: &Dev) -> Self {
+        let (online, dir) = (dev.path("cluster/operator"), dev.path("vault"));
+        fs::create_dir(&dir).unwrap();
+        fs::rename(online.join("operator.key"), dir.join("operator.key")).unwrap();
+        fs::copy(online.join("cluster.map"), dir.join("cluster.map")).unwrap();
+        Self { dir, online }
+    }
+
+    pub fn return_key(self) {
+        fs::rename(self.dir.join("operator.key"), self.online.join("operator.key")).unwrap();
+    }
+
+    /// Makes one trip with the draft, and returns what `sign` printed.
+    pub fn sign(&self) -> String {
+        let said = run(&self.dir, "cluster sign ../cluster/operator/next.draft").ok();
+        let signed = fs::read(self.dir.join("cluster.map")).unwrap();
+        quorate_files::replace(&self.online.join("cluster.map"), &signed).unwrap();
+        said
+    }
+}
+
+#[test]
+fn a_newcomer_that_dies_once_its_switch_is_signed_can_still_be_swapped() {
+    let dev = Dev::start("--gateways 0");
+    let vault = Vault::take_key(&dev);
+    list_a_dead_newcomer(&dev, "ghost", 0);
+    for _ in ["copying", "switching"] {
+        dev.run("cluster apply --skip-copy").exits(5);
+        vault.sign();
+    }
+    dev.run("cluster apply --timeout 1ms").fails(3, "`apply --skip-copy` delivers it");
+    assert!(matches!(phase(&dev), Phase::Copying { .. }));
+    dev.run("cluster apply --skip-copy --timeout 1ms").fails(3, "list a new server in its place");
+    vault.return_key();
+    dev.run("dev replace ghost --dir cluster").ok();
+}
+
 #[test]
 fn maps_can_be_signed_on_a_machine_with_no_network() {
     let dev = Dev::start("--groups 2 --gateways 0");
     let load = Load::start(&dev);
-    let (online, vault) = (dev.path("cluster/operator"), dev.path("vault"));
-    fs::create_dir(&vault).unwrap();
-    fs::rename(online.join("operator.key"), vault.join("operator.key")).unwrap();
-    fs::copy(online.join("cluster.map"), vault.join("cluster.map")).unwrap();
+    let vault = Vault::take_key(&dev);
     let second: Vec<_> = dev.manifest().nodes.into_iter().filter(|node| node.group == 1).collect();
     edit(&dev, |servers| servers.retain(|server| second.iter().all(|old| old.name != server.name)));
 
     for phase in ["copying", "switching", "settled"] {
         dev.run("cluster apply").fails(5, "quorate cluster sign");
-        let signed = run(&vault, "cluster sign ../cluster/operator/next.draft --only-signer").ok();
+        let signed = vault.sign();
         assert!(signed.contains(phase), "{signed}");
-        quorate_files::replace(
-            &online.join("cluster.map"),
-            &fs::read(vault.join("cluster.map")).unwrap(),
-        )
-        .unwrap();
     }
     dev.run("cluster apply").ok();
     eventually("dev.json shows it", || dev.manifest().nodes.len() == 4);

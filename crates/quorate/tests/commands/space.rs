@@ -2,6 +2,7 @@
 
 mod full_disks;
 mod full_index;
+mod gains;
 mod orders;
 mod restores;
 mod tenants;

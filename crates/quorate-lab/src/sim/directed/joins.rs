@@ -8,7 +8,7 @@ use crate::sim::user::Kind::{Delete, Get, Put};
 use crate::sim::world::World;
 
 impl World {
-    fn group(&self, group: GroupId) -> Vec<usize> {
+    pub(super) fn group(&self, group: GroupId) -> Vec<usize> {
         self.operator.map().layout.members(group).iter().map(|node| node.0 as usize).collect()
     }
 
@@ -22,7 +22,7 @@ impl World {
     }
 
     /// Makes a whole change, in which no writer is offered a key.
-    fn change(&mut self, leaving: &[usize], joining: usize, name: &'static str) {
+    pub(super) fn change(&mut self, leaving: &[usize], joining: usize, name: &'static str) {
         let leaving = Vec::from_iter(leaving.iter().map(|&index| NodeId(index as u32)));
         self.revise(&leaving, joining, name);
         self.run_for(SECOND);

@@ -94,8 +94,7 @@ type Holders = SmallVec<[u16; 12]>;
 
 impl Stage {
     fn fetching(cx: Context, namespace: Namespace, holders: Holders) -> Option<Self> {
-        (!holders.is_empty() && !cx.host.is_full(&namespace))
-            .then_some(Self::Fetching(holders, None))
+        (!holders.is_empty() && !cx.is_full(&namespace)).then_some(Self::Fetching(holders, None))
     }
 }
 

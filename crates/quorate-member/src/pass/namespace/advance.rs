@@ -158,6 +158,7 @@ impl Pass {
         if self.books.is_merging() {
             self.watch_writers(cx.now, has_risen);
             self.end_merge(cx.now, view, &covers, has_everyone);
+            self.review_room(cx);
             if std::mem::take(&mut self.has_gained)
                 || !self.has_basis(view, |at, _| cx.host.is_voting(view.node_of(at)))
             {
@@ -291,6 +292,17 @@ impl Pass {
             && (self.books.latest().watermark >= checked && goal > checked)
             && self.comparison.ended_at() + cx.view.settings.comparison_pause <= cx.now;
         !self.comparison.is_scanning() && (has_missed_drops || is_overdue)
+    }
+
+    /// While keys find no room, sessions shed the hints of later ones. So a copy has caught up again only once an
+    /// honest member has listed those.
+    fn review_room(&mut self, cx: Context) {
+        let following = (0..cx.view.size()).filter(|at| self.session(*at).is_following());
+        let has_caught_up = || {
+            cx.view.faults().include_honest(following)
+                && (self.has_merged || self.waits_for_writer(cx.now, cx.view))
+        };
+        self.lacks_room = self.agenda.lacks_room() || self.lacks_room && !has_caught_up();
     }
 
     /// Notes for how long writers have been at work, as their ceilings show, and have left an offered key undecided.
@@ -539,7 +551,7 @@ impl Pass {
         let voters = covers.iter().filter(|it| it.condition == Condition::Voting);
         let has_voters =
             view.faults().is_quorum(voters.map(|it| it.member).filter(|at| !is_ahead(*at)));
-        Some(if cx.host.is_full(&self.books.namespace()) {
+        Some(if cx.is_full(&self.books.namespace()) {
             Cause::Full
         } else if self.books.is_merging() && !view.admits(conditions()) {
             Cause::Lost(nodes(&mut view.lost(conditions()).into_iter()))

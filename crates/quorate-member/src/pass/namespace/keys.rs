@@ -223,6 +223,7 @@ impl Pass {
         // So must the writers that wait for a full table.
         let is_urgent = is_urgent || self.books.acceptor.is_full();
         let is_hinted = self.dismiss_held(cx, id).is_some();
+        self.agenda.note_room(id, !cx.is_full(&self.books.namespace()));
         match self.is_in_doubt(cx, id) || is_hinted {
             true => self.agenda.retry(cx.now, &cx.view.settings, id, is_urgent),
             false => self.agenda.done(&id),

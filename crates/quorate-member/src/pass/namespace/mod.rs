@@ -44,6 +44,8 @@ pub(super) struct Pass {
     endorser: Endorser,
     /// Whether its merge could end, were the replica allowed to end one.
     has_merged: bool,
+    /// Whether its merge has found no room for some keys, and has not caught up since.
+    lacks_room: bool,
     /// Whether it has [excused](Pass::excuse) keys that it no longer remembers.
     has_forgotten_keys: bool,
     /// Whether it has dismissed hints that another merge would need, so that no cursor may outlast this one.
@@ -78,6 +80,7 @@ impl Pass {
             comparison: Comparison::default(),
             endorser: Endorser::default(),
             has_merged: false,
+            lacks_room: false,
             has_forgotten_keys: false,
             has_waived_hints: false,
             moved_at: cx.now,
@@ -127,6 +130,10 @@ impl Pass {
 
     pub(super) fn has_merged(&self) -> bool {
         self.has_merged || !self.books.is_merging()
+    }
+
+    pub(super) fn lacks_room(&self) -> bool {
+        self.lacks_room && self.books.is_merging()
     }
 
     /// Whether its merge has ended on disk.

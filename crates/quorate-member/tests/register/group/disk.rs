@@ -202,7 +202,7 @@ impl Host for Disk {
         !self.is_full
     }
 
-    fn is_full(&self, _: &Namespace) -> bool {
+    fn is_full(&self, _: &Namespace, _: usize) -> bool {
         self.is_full
     }
 }

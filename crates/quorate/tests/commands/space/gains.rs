@@ -1,0 +1,75 @@
+//! A change whose keys stop fitting in the group that gains them.
+
+use quorate_client::ClientConfig;
+use quorate_client::admin::Admin;
+
+use super::*;
+use crate::changes::{Vault, edit};
+
+const CONFIG: &str = "cluster/client/client.toml";
+
+/// Begins to remove the second of two groups, whose keys fit in the first.
+fn begin_removal() -> (Dev, Client, Vault) {
+    // That is room for 848 keys.
+    let dev = Dev::start("--groups 2 --gateways 0 --replica-tuning memory_bytes=100000");
+    let client = open(&dev, CONFIG);
+    put(&client, 0..100);
+    let vault = Vault::take_key(&dev);
+    let second = Vec::from_iter(dev.manifest().nodes.into_iter().filter(|node| node.group == 1));
+    edit(&dev, |servers| servers.retain(|server| second.iter().all(|old| old.name != server.name)));
+    dev.run("cluster apply").exits(5);
+    vault.sign();
+    dev.run("cluster apply").exits(5);
+    (dev, client, vault)
+}
+
+/// Those that are refused are left out.
+fn put(client: &Client, keys: Range<usize>) {
+    let puts = Vec::from_iter(keys.map(|key| client.put(key.to_string(), "1")));
+    puts.into_iter().for_each(|put| _ = put.wait());
+}
+
+fn outgrow(dev: &Dev, client: &Client) {
+    (2..28).for_each(|at| put(client, 50 * at..50 * (at + 1)));
+    let access = ClientConfig::load(&dev.path(CONFIG)).unwrap().access().unwrap();
+    let mut admin = Admin::as_client(client.map(), &access).unwrap();
+    eventually("the first group lacks room", || {
+        let statuses = admin.statuses(Duration::from_secs(30)).into_values().flatten();
+        statuses.filter(|it| it.lacks_room && !it.copied).count() == 4
+    });
+}
+
+fn expect_no_switch(dev: &Dev, client: &Client) {
+    for flags in ["", "--skip-copy"] {
+        let ran = dev.run(&format!("cluster apply --timeout 1ms {flags}"));
+        ran.fails(3, "has no room for the keys that it gains; give it more");
+    }
+    assert_eq!(dev.status_of("node-0")["epoch"], 2);
+    (0..100).for_each(|key| assert!(client.get(key.to_string()).wait().unwrap().is_some()));
+}
+
+#[test]
+fn a_change_whose_copy_has_stopped_fitting_waits_and_can_be_abandoned() {
+    let (dev, client, vault) = begin_removal();
+    vault.return_key();
+    outgrow(&dev, &client);
+    expect_no_switch(&dev, &client);
+    dev.run("cluster abandon").ok();
+}
+
+#[test]
+fn a_switch_that_was_signed_offline_is_not_delivered_once_the_copy_has_stopped_fitting() {
+    let (dev, client, vault) = begin_removal();
+    vault.sign();
+    outgrow(&dev, &client);
+    expect_no_switch(&dev, &client);
+}
+
+#[test]
+#[should_panic(expected = "the switch has been signed")]
+fn known_issue_a_change_that_no_longer_fits_cannot_be_abandoned_once_its_switch_is_signed() {
+    let (dev, client, vault) = begin_removal();
+    vault.sign();
+    outgrow(&dev, &client);
+    dev.run("cluster abandon").exits(5);
+}
