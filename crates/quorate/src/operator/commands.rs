@@ -113,28 +113,7 @@ impl Args {
                 }
                 return conclude(apply(&mut change, &list, pace)?, json);
             }
-            Command::Abandon(patience) => {
-                let mut change = connect()?;
-                ensure!(
-                    !change.has_pending_switch(),
-                    "the switch has been signed, and a rival map could fork the cluster. Nothing was \
-                     sent. Finish the change with `quorate cluster apply`, and then apply the old list"
-                );
-                let pace = Pace { skip_copy: false, patience };
-                if let Some(outcome) = change.release_pending(pace)? {
-                    return conclude(outcome, json);
-                }
-                let body = placement::abandon(change.map())
-                    .context("only a change that is still copying can be abandoned")?;
-                let epoch = change.map().epoch();
-                let outcome = change.drive(Some(body), pace)?;
-                if matches!(outcome, Outcome::TimedOut) && change.map().epoch() == epoch {
-                    note("error: nothing was abandoned; run `quorate cluster abandon` again");
-                    return Ok(Exit::Unavailable);
-                }
-                note("servers.toml is now out of date; `quorate cluster show` prints a new one");
-                return conclude(outcome, json);
-            }
+            Command::Abandon(patience) => return abandon(connect()?, patience, json),
             Command::Sign { draft, swap, providers, .. } => {
                 sign(home, &draft, &swap, providers, json)?
             }
@@ -157,6 +136,32 @@ impl Args {
         }
         Ok(Exit::Success)
     }
+}
+
+fn abandon(mut change: Change, patience: Patience, json: bool) -> anyhow::Result<Exit> {
+    const TOO_LATE: &str = "only a change that is still copying can be abandoned";
+    ensure!(!matches!(change.map().phase, Phase::Switching { .. }), TOO_LATE);
+    ensure!(
+        !change.has_pending_switch(),
+        "the switch has been signed, and a rival map could fork the cluster. Nothing was sent. Finish \
+         the change with `quorate cluster apply`, and then apply the old list"
+    );
+    let (was_copying, pace) =
+        (change.map().phase != Phase::Settled, Pace { skip_copy: false, patience });
+    let outcome = match change.release_pending(pace)? {
+        Some(outcome) => outcome,
+        None => {
+            // The map that came from the signing machine may have abandoned it.
+            let body = placement::abandon(change.map());
+            ensure!(was_copying || body.is_some(), TOO_LATE);
+            change.drive(body, pace)?
+        }
+    };
+    if outcome == Outcome::TimedOut && change.map().phase != Phase::Settled {
+        note("error: nothing was abandoned; run `quorate cluster abandon` again");
+        return Ok(Exit::Unavailable);
+    }
+    conclude(outcome, json)
 }
 
 fn signer(home: &Home, global: &Global) -> anyhow::Result<Signer> {

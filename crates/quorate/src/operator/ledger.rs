@@ -62,7 +62,24 @@ impl Ledger {
     pub fn sign(&mut self, body: MapBody, key: &SecretKey) -> anyhow::Result<()> {
         ensure!(body.epoch() == self.newest.epoch() + 1, "the map is not the next epoch's");
         refuse_removed_keys(&self.home, &self.newest, &body)?;
+        self.withdraw_abandoned_list(&body)?;
         self.record(&Map::sign(body, key)?)
+    }
+
+    /// If `next` abandons the change, takes that out of `servers.toml`, or the next `apply` would begin it again. A list
+    /// with other edits is only set aside, so that no `apply` succeeds without them.
+    fn withdraw_abandoned_list(&self, next: &MapBody) -> anyhow::Result<()> {
+        if placement::abandon(&self.newest).as_ref() != Some(next) {
+            return Ok(());
+        }
+        let path = self.home.servers_file();
+        let is_unedited = ServerList::load(&path).is_ok_and(|list| list.is_that_of(&self.newest));
+        set_aside_stale_list(&self.home, next)?;
+        if is_unedited && !path.exists() {
+            ServerList::of(next).save(&path)?;
+            note(format_args!("{} again lists the servers that the cluster has", path.display()));
+        }
+        Ok(())
     }
 
     /// [`Ledger::sign`], for a draft from another directory's list.
@@ -93,7 +110,11 @@ impl Ledger {
     /// Records the pending map, whose epoch the servers have reserved for it.
     pub(super) fn confirm_pending(&mut self) -> anyhow::Result<()> {
         let Pending { map, .. } = self.pending.clone().context("no map is pending")?;
-        if is_expected(&self.home, &map) { self.record(&map) } else { self.adopt(&map) }
+        if !is_expected(&self.home, &map) {
+            return self.adopt(&map);
+        }
+        self.withdraw_abandoned_list(&map)?;
+        self.record(&map)
     }
 
     /// Records a newer map that was signed in another directory.

@@ -282,6 +282,41 @@ fn a_newcomer_that_dies_once_its_switch_is_signed_can_still_be_swapped() {
 }
 
 #[test]
+fn no_apply_begins_an_abandoned_change_again() {
+    let dev = Dev::start("--groups 2 --gateways 0");
+    let (vault, whole) = (Vault::take_key(&dev), dev.run("cluster show").ok());
+    let list = dev.path("cluster/operator/servers.toml");
+    let second = Vec::from_iter(dev.manifest().nodes.into_iter().filter(|node| node.group == 1));
+    let begin_removal = || {
+        edit(&dev, |servers| servers.retain(|it| second.iter().all(|old| old.name != it.name)));
+        dev.run("cluster apply").exits(5);
+        vault.sign();
+        dev.run("cluster abandon").exits(5);
+        vault.sign();
+    };
+    for delivery in ["apply", "abandon"] {
+        begin_removal();
+        fs::write(&list, dev.run("cluster show").ok()).unwrap();
+        dev.run(&format!("cluster {delivery}")).ok();
+        dev.run("cluster apply").ok();
+        assert_eq!(dev.run("cluster show").ok(), whole, "{delivery}");
+    }
+
+    begin_removal();
+    edit(&dev, |servers| servers[0].provider = "moved".into());
+    dev.run("cluster apply").fails(2, "servers.toml.stale-3");
+    assert_eq!(dev.run("cluster show").ok(), whole);
+
+    fs::write(&list, &whole).unwrap();
+    vault.return_key();
+    list_a_dead_newcomer(&dev, "ghost", 0);
+    dev.run("cluster apply --timeout 1ms").fails(3, "ghost does not answer");
+    dev.run("cluster abandon").ok();
+    dev.run("cluster apply").ok();
+    assert_eq!(dev.run("cluster show").ok(), whole);
+}
+
+#[test]
 fn maps_can_be_signed_on_a_machine_with_no_network() {
     let dev = Dev::start("--groups 2 --gateways 0");
     let load = Load::start(&dev);
