@@ -1,6 +1,6 @@
 //! Keeps one provider from hosting more of a group than the group can lose.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use quorate_protocol::map::{GroupId, MapBody};
@@ -15,16 +15,15 @@ pub(super) struct Providers {
 }
 
 impl Providers {
-    /// Fails if `draft` puts more of a group's members past their providers' f than `current` does. So
-    /// a cluster that has such a group can still replace a server.
+    /// Fails if `draft` gives a provider more than f members of a group, and more than it has in `current`. So a
+    /// cluster that has such a group can still replace a server.
     pub(super) fn check(self, current: Option<&MapBody>, draft: &MapBody) -> anyhow::Result<()> {
-        let excess = |map: &MapBody, group| -> usize {
-            shares(map, group).values().map(|share| share.saturating_sub(map.faults())).sum()
-        };
         for &group in target(draft).groups.keys() {
-            let is_worse = excess(draft, group) > current.map_or(0, |map| excess(map, group));
-            let largest = shares(draft, group).into_iter().max_by_key(|&(_, share)| share);
-            if let Some((provider, share)) = largest.filter(|_| is_worse && !self.trust_providers) {
+            let is_new_risk = |&(provider, share): &(&str, usize)| {
+                let had = current.map_or(0, |map| earlier_share(map, draft, group, provider));
+                share > had.max(draft.faults()) && !self.trust_providers
+            };
+            if let Some((provider, share)) = shares(draft, group).into_iter().find(is_new_risk) {
                 bail!(
                     "{provider} would host {share} members of group {group}, which can bear the \
                      loss or the lies of only {}. Spread the servers over more providers, or add \
@@ -35,6 +34,23 @@ impl Providers {
         }
         Ok(())
     }
+}
+
+/// How many of the group's members a provider of `draft` hosts in `current`. One that has only been renamed has all
+/// the members of a name that is gone, at the same addresses.
+fn earlier_share(current: &MapBody, draft: &MapBody, group: GroupId, provider: &str) -> usize {
+    let machines = |map: &MapBody, provider: &str| {
+        let members = target(map).members(group).iter().map(|id| &map.nodes[id]);
+        let hosted = members.filter(|node| node.provider == provider);
+        BTreeSet::from_iter(hosted.map(|node| (node.key, node.address.clone())))
+    };
+    let is_same = |name: &str| {
+        name == provider
+            || machines(draft, name).is_empty()
+                && machines(current, name) == machines(draft, provider)
+    };
+    let same = shares(current, group).into_iter().filter(|(name, _)| is_same(name));
+    same.map(|(_, share)| share).max().unwrap_or(0)
 }
 
 /// How many of the group's members each provider hosts, once the map's change has ended.

@@ -57,6 +57,17 @@ fn no_map_gives_a_provider_more_of_a_group_than_f_or_than_it_had_unless_the_oper
         run(dir.path(), &format!("cluster sign draft {options}"))
     };
     sign(|node| node.provider.push('x'), "").ok();
+    let trust_another = |node: &mut Node| match node.name.as_str() {
+        "s2" => node.provider = "p1x".into(),
+        "s3" => node.provider = "p3x".into(),
+        _ => {}
+    };
+    sign(trust_another, "").fails(2, "p1x would host 2 members");
+    let move_all = |node: &mut Node| {
+        node.provider.push('y');
+        node.address.insert(0, 'y');
+    };
+    sign(move_all, "").fails(2, "p0xy would host 2 members");
     sign(|node| node.provider = "one".into(), "").fails(2, "--trust-providers");
     sign(|node| node.provider = "one".into(), "--trust-providers").ok();
 }
