@@ -106,6 +106,7 @@ impl ClientConfig {
             timeout: self.timeout_ms.map_or(DEFAULT_TIMEOUT, |ms| Duration::from_millis(ms.get())),
             waits_in_line: self.timeout_ms.is_none(),
             tuning: self.tuning,
+            map_file: Some(self.map_file.clone()),
             map_cache_file: self.map_cache_file.clone().filter(|path| path != Path::new(NO_CACHE)),
             certificate_log: self.certificate_log.clone(),
             provider: self.provider.clone(),
@@ -123,6 +124,8 @@ pub struct Options {
     pub waits_in_line: bool,
     /// Choices that affect speed only.
     pub tuning: Tuning,
+    /// A map at whose addresses it asks for a newer one, while those of its newest map lead nowhere.
+    pub map_file: Option<PathBuf>,
     /// Where to write each newer map that it learns.
     pub map_cache_file: Option<PathBuf>,
     /// Where to log certificates.
@@ -145,6 +148,7 @@ impl Default for Options {
             timeout: DEFAULT_TIMEOUT,
             waits_in_line: true,
             tuning: Tuning::default(),
+            map_file: None,
             map_cache_file: None,
             certificate_log: None,
             provider: None,

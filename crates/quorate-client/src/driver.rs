@@ -20,6 +20,7 @@ use crate::admin::Tap;
 use crate::certificate_log::CertificateLog;
 use crate::config::Options;
 use crate::error::Error;
+use crate::former_addresses::FormerAddresses;
 use crate::health::Monitor;
 use crate::keys::{Access, random_bytes};
 use crate::link::{self, Charge, Completion, Inbox, Link, Submission};
@@ -43,6 +44,7 @@ pub(crate) fn spawn(
     }
     let endpoint = Endpoint::new(&access.key)?;
     let (link, inbox) = link::new(map.clone(), endpoint.waker(), options.tuning.bytes_in_flight());
+    let former_addresses = FormerAddresses::new(access.clone(), options.map_file, endpoint.waker());
     let sealer = Sealer::new(map.cluster, &access.secrets, access.key.clone());
     let config = Config {
         map,
@@ -78,6 +80,7 @@ pub(crate) fn spawn(
         endpoint,
         inbox,
         map_cache_file: options.map_cache_file,
+        former_addresses,
         certificate_log: options.certificate_log.map(CertificateLog::new),
         in_flight: Slab::default(),
         submitted: 0,
@@ -120,6 +123,7 @@ struct Driver {
     endpoint: Endpoint,
     inbox: Inbox,
     map_cache_file: Option<PathBuf>,
+    former_addresses: FormerAddresses,
     certificate_log: Option<CertificateLog>,
     /// Indexed by a token's low half.
     in_flight: Slab<(Completion, Charge)>,
@@ -205,10 +209,15 @@ impl Driver {
             let Some(event) = client_event(event) else { return };
             self.monitor.saw(now.steady, &event);
             self.tap.saw(&event);
+            self.former_addresses.saw(now.steady, self.machine.map(), &event);
             self.machine.handle(now, event);
         })?;
         self.has_heard = woke.is_some();
-        Ok(Now::read())
+        let now = Now::read();
+        if let Some(map) = self.former_addresses.take(now.steady) {
+            self.machine.learn_map(now, &map);
+        }
+        Ok(now)
     }
 
     fn begin(&mut self, now: Now, (submission, charge): (Submission, Charge)) {
@@ -232,6 +241,7 @@ impl Driver {
                 Output::Connect(id, node) => self.endpoint.connect(id, &node),
                 Output::Disconnect(node) => {
                     self.monitor.forget(node);
+                    self.former_addresses.forget(node);
                     self.endpoint.disconnect(node);
                 }
                 Output::NewGrace(seconds) => {

@@ -60,6 +60,7 @@ mod doubts;
 mod driver;
 mod error;
 mod expiry;
+mod former_addresses;
 mod health;
 mod known;
 mod lanes;

@@ -8,10 +8,12 @@ use quorate_client::keys::{Access, NamespaceSecrets, Owner, Role};
 use quorate_client::{
     Cause, Client, ClientConfig, Denial, Error, OpenError, Options, Reason, Refusal,
 };
+use quorate_net::Event;
 use quorate_protocol::crypto::{Cluster, SecretKey, Signed};
 use quorate_protocol::incarnation::{Override, Remedy};
-use quorate_protocol::map::Map;
+use quorate_protocol::map::{Map, MapBody};
 use quorate_protocol::status::Status;
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::support::{PATIENCE, TestCluster};
 
@@ -165,6 +167,60 @@ fn a_restarted_client_begins_from_the_newest_map_that_it_learned() -> Result<(),
     let cache = ClientConfig::load(&cluster.config()).unwrap().map_cache_file.unwrap();
     std::fs::write(cache, "damaged").unwrap();
     assert_eq!(cluster.client().map().epoch(), 1);
+    Ok(())
+}
+
+#[test]
+fn clients_that_have_learned_wrong_addresses_learn_the_map_that_corrects_them() -> Result<(), Error>
+{
+    let cluster = TestCluster::start(1);
+    // This one has no files.
+    let running = cluster.client_with(&cluster.owner.own_access());
+    running.put("k", "v").wait()?;
+    let mut wrong = cluster.map.draft_next();
+    for node in wrong.nodes.values_mut() {
+        let closed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        node.address = closed.local_addr().unwrap().to_string();
+        std::thread::spawn(move || closed.incoming().for_each(drop));
+    }
+    let wrong = Map::sign(wrong, &cluster.operator).unwrap();
+    // An admin would dial the addresses in the map that it offers.
+    let tell = |map: &Map| {
+        let mut endpoint = quorate_net::Endpoint::new(&cluster.operator).unwrap();
+        cluster.map.nodes.iter().for_each(|(id, node)| endpoint.connect(*id, node));
+        let (mut told, began) = (std::collections::BTreeSet::new(), Instant::now());
+        while told.len() < 4 {
+            assert!(began.elapsed() < PATIENCE, "the servers do not take the map");
+            let mut events = Vec::new();
+            endpoint.poll(Some(Duration::from_millis(20)), |event| events.push(event)).unwrap();
+            for event in events {
+                match event {
+                    Event::Connected(id) => {
+                        endpoint.send(id, &Request::Hello { credential: None, epoch: 1 });
+                        endpoint.send(id, &Request::Map(map.signed().clone()));
+                    }
+                    Event::Reply(id, Reply::Standing(it)) if it.epoch == map.epoch() => {
+                        told.insert(id);
+                    }
+                    _ => {}
+                }
+            }
+            endpoint.flush();
+        }
+    };
+    tell(&wrong);
+    let began = Instant::now();
+    while running.map().epoch() < wrong.epoch() {
+        assert!(began.elapsed() < PATIENCE, "the client does not learn the map");
+        _ = running.with_timeout(Duration::from_millis(100)).get("k").wait();
+    }
+    let cache = ClientConfig::load(&cluster.config()).unwrap().map_cache_file.unwrap();
+    quorate_files::write_map(&cache, &wrong).unwrap();
+
+    let corrected = MapBody { nodes: cluster.map.nodes.clone(), ..wrong.draft_next() };
+    tell(&Map::sign(corrected, &cluster.operator).unwrap());
+    assert_eq!(running.get("k").wait()?, Some("v".into()));
+    assert_eq!(cluster.client().get("k").wait()?, Some("v".into()));
     Ok(())
 }
 

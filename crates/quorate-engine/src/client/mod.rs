@@ -317,12 +317,24 @@ impl<C: Cipher> Client<C> {
 
     /// Moves to a newer map. Every round starts over in the new epoch.
     fn offer_map(&mut self, node: NodeId, signed: SignedMap) {
-        let last = self.map().clone();
         match self.map().advance(signed) {
-            Ok(map) => self.cx.links.install(map),
-            Err(MapError::Old(_)) => return,
-            Err(_) => return self.cx.caught_lying(node, Offence::ForgedMap),
+            Ok(map) => self.enter(map),
+            Err(MapError::Old(_)) => {}
+            Err(_) => self.cx.caught_lying(node, Offence::ForgedMap),
         }
+    }
+
+    /// Moves to a map that came outside its sessions, if that descends from its own.
+    pub fn learn_map(&mut self, now: Now, map: &Map) {
+        self.cx.now = now;
+        if let Ok(map) = self.map().advance(map.signed().clone()) {
+            self.enter(map);
+        }
+    }
+
+    fn enter(&mut self, map: Map) {
+        let last = self.map().clone();
+        self.cx.links.install(map);
         // Keys may have left and come back in the maps between.
         let is_next = self.map().epoch() == last.epoch() + 1;
         self.restart_rounds(is_next && self.map().layout == last.layout);

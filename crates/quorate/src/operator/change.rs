@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use quorate_client::admin::{Admin, Answers, Problem};
 use quorate_client::keys::Access;
 use quorate_protocol::crypto::{SecretKey, Signed};
-use quorate_protocol::map::{Draft, Map, MapBody, Node, NodeId, Phase};
+use quorate_protocol::map::{Draft, Layout, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Holdup, Progress, Reports, Why};
 use quorate_protocol::status::Status;
 use quorate_protocol::wire::Refusal::Inapplicable;
@@ -70,8 +70,9 @@ pub struct Pace {
 /// What every command that signs a map waits for.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Patience {
-    /// Sign though a group lacks 2f+1 voting servers. This splits the cluster if a newer map exists,
-    /// or if a command in another directory is signing one and reaches other servers
+    /// Sign though a group lacks 2f+1 voting servers, or would at its new addresses. This splits the
+    /// cluster if a newer map exists, or if a command in another directory is signing one and reaches
+    /// other servers
     #[arg(long)]
     pub assume_newest: bool,
     /// Stop waiting after this long, such as 30m, and exit with 3. Running it again resumes
@@ -245,6 +246,9 @@ impl Change {
         deadline: Option<Instant>,
     ) -> anyhow::Result<Option<Outcome>> {
         loop {
+            if consent != Consent::Assumed && !self.confirm_addresses(&body, deadline)? {
+                return Ok(Some(Outcome::TimedOut));
+            }
             // A replica that restarts forgets its lock, so each signature takes them again.
             let needs_quorum = consent == Consent::EveryGroup;
             let Some(reached) = self.confirm_newest(&body, needs_quorum, deadline)? else {
@@ -306,6 +310,47 @@ impl Change {
             }
             thread::sleep(REPORT_EVERY);
         }
+    }
+
+    /// Waits until no group would lose its quorum to addresses that `draft` changes. Returns false at the deadline.
+    fn confirm_addresses(
+        &mut self,
+        draft: &MapBody,
+        deadline: Option<Instant>,
+    ) -> anyhow::Result<bool> {
+        let map = self.map().clone();
+        let moves =
+            |id: &NodeId| map.nodes.get(id).is_some_and(|it| it.address != draft.nodes[id].address);
+        while draft.nodes.keys().any(moves) {
+            let answers = self.admin.statuses_of(draft.nodes.clone(), PATIENCE);
+            let reports = self.usable(answers)?;
+            self.expect_no_newer_map()?;
+            let absent = |members: &Vec<NodeId>| {
+                Vec::from_iter(members.iter().copied().filter(|id| !reports.contains_key(id)))
+            };
+            // Future members serve nobody yet, and the copy waits for them.
+            let is_serving =
+                |it: &&Layout| !matches!(&draft.phase, Phase::Copying { next } if next == *it);
+            let groups = draft.layouts().filter(is_serving).flat_map(|it| it.groups.values());
+            let lost = groups.map(absent).filter(|absent| absent.len() > map.faults()).flatten();
+            let lost = BTreeSet::from_iter(lost.filter(moves));
+            if lost.is_empty() {
+                break;
+            }
+            let places = lost.iter().map(|id| &draft.nodes[id]);
+            let places = Vec::from_iter(places.map(|it| format!("{} at {}", it.name, it.address)));
+            note(format_args!(
+                "waiting for {} to answer, or the new addresses would leave a group without 2f+1 \
+                 servers. Correct the list if they are wrong. If the servers can move only after \
+                 the map is signed, add --assume-newest",
+                places.join(", ")
+            ));
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                return Ok(false);
+            }
+            thread::sleep(REPORT_EVERY);
+        }
+        Ok(true)
     }
 
     /// Whether `body` begins a switch for which the servers are no longer ready. Much can have changed during a trip to

@@ -438,6 +438,29 @@ fn servers_that_have_all_moved_are_asked_at_their_listed_addresses() {
 }
 
 #[test]
+fn addresses_that_would_cost_a_group_its_quorum_are_not_signed() {
+    let dev = Dev::start("--gateways 0");
+    let swap = |servers: &mut Vec<Node>| {
+        let [first, second, ..] = &mut servers[..] else { unreachable!() };
+        std::mem::swap(&mut first.address, &mut second.address);
+    };
+    edit(&dev, swap);
+    dev.run("cluster apply --timeout 1ms").fails(3, "the new addresses would leave a group");
+    assert!(!dev.path("cluster/operator/maps/000002.map").exists());
+
+    // The group can bear one server that has yet to move, but no second.
+    edit(&dev, swap);
+    let closed = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [first, second] = closed.each_ref().map(|it| it.local_addr().unwrap().to_string());
+    closed.into_iter().for_each(|l| _ = thread::spawn(move || l.incoming().for_each(drop)));
+    edit(&dev, |servers| servers[0].address = first);
+    dev.run("cluster apply").ok();
+    edit(&dev, |servers| servers[1].address = second.clone());
+    dev.run("cluster apply --timeout 1ms").fails(3, &format!("at {second} to answer"));
+    assert!(!dev.path("cluster/operator/maps/000003.map").exists());
+}
+
+#[test]
 fn a_change_begins_without_a_quorum_only_on_the_operators_word() {
     let dev = Dev::start("--gateways 0");
     let signed = || dev.path("cluster/operator/maps/000002.map").exists();
