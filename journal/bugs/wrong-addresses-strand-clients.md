@@ -9,7 +9,7 @@
 ## The fix
 
 - `apply` waits while a changed address is silent in a group that would have fewer than 2f+1 servers answering. That also catches two swapped addresses, and mistakes that are made one at a time. `--assume-newest` passes over it.
-- That can't catch an address which only the operator's machine reaches. So when a dial fails and at most f servers are connected, a client asks for a newer map where it last reached each server, and at the addresses in `map_file`. It does so on another thread, at most every two seconds, and only where the address differs.
+- That can't catch an address which only the operator's machine reaches. So when a dial fails and at most f servers are connected, a client asks for a newer map where it last reached each server, and at the addresses in `map_file`. It does so on another thread, with a second between tries, and only where the address differs. Its calls don't give up meanwhile, or a command would exit before it had mended its cache.
 
 | Option that lost, on paper | Why |
 |---|---|

@@ -209,8 +209,9 @@ impl Driver {
             let Some(event) = client_event(event) else { return };
             self.monitor.saw(now.steady, &event);
             self.tap.saw(&event);
-            self.former_addresses.saw(now.steady, self.machine.map(), &event);
-            self.machine.handle(now, event);
+            if self.former_addresses.sift(now.steady, self.machine.map(), &event) {
+                self.machine.handle(now, event);
+            }
         })?;
         self.has_heard = woke.is_some();
         let now = Now::read();

@@ -17,7 +17,7 @@ use crate::admin::Admin;
 use crate::keys::Access;
 
 /// How long the servers get to answer, and how often they are asked.
-const PATIENCE: Micros = 2 * SECOND;
+const PATIENCE: Micros = SECOND;
 
 pub(crate) struct FormerAddresses {
     access: Access,
@@ -38,22 +38,25 @@ impl FormerAddresses {
         Self { access, map_file, waker, reached, connected, due: Some(0), results: channel() }
     }
 
-    /// A dial that fails begins an inquiry, unless an honest server is connected and would show a newer map.
-    pub(crate) fn saw(&mut self, now: Micros, map: &Map, event: &Event) {
+    /// A dial that fails begins an inquiry, unless an honest server is connected and would show a newer map. Returns
+    /// whether the client should hear of the event. It hears of no failed dial meanwhile, or its calls would give up.
+    pub(crate) fn sift(&mut self, now: Micros, map: &Map, event: &Event) -> bool {
         match event {
             Event::Connected(id) => {
                 self.connected.insert(*id);
                 self.reached.retain(|id, _| map.nodes.contains_key(id));
                 self.reached.extend(map.nodes.get(id).map(|node| (*id, node.clone())));
+                true
             }
             Event::Disconnected(id, _) => {
-                self.connected.remove(id);
+                let had_session = self.connected.remove(id);
                 let is_stranded = self.connected.len() <= map.faults();
                 if self.due.take_if(|due| is_stranded && *due <= now).is_some() {
                     self.inquire(map);
                 }
+                had_session || self.due.is_some()
             }
-            Event::Reply(..) => {}
+            Event::Reply(..) => true,
         }
     }
 

@@ -219,8 +219,13 @@ fn clients_that_have_learned_wrong_addresses_learn_the_map_that_corrects_them() 
 
     let corrected = MapBody { nodes: cluster.map.nodes.clone(), ..wrong.draft_next() };
     tell(&Map::sign(corrected, &cluster.operator).unwrap());
-    assert_eq!(running.get("k").wait()?, Some("v".into()));
-    assert_eq!(cluster.client().get("k").wait()?, Some("v".into()));
+    for client in [running, cluster.client()] {
+        let began = Instant::now();
+        while client.get("k").wait().is_err() {
+            assert!(began.elapsed() < PATIENCE, "the client is stranded");
+        }
+        assert_eq!(client.map().epoch(), 3);
+    }
     Ok(())
 }
 

@@ -315,7 +315,6 @@ impl<C: Cipher> Client<C> {
         queue.push(waiting);
     }
 
-    /// Moves to a newer map. Every round starts over in the new epoch.
     fn offer_map(&mut self, node: NodeId, signed: SignedMap) {
         match self.map().advance(signed) {
             Ok(map) => self.enter(map),
@@ -332,6 +331,7 @@ impl<C: Cipher> Client<C> {
         }
     }
 
+    /// Moves to a newer map. Every round starts over in the new epoch.
     fn enter(&mut self, map: Map) {
         let last = self.map().clone();
         self.cx.links.install(map);
