@@ -53,7 +53,7 @@ pub fn slot(id: &Id) -> usize {
 }
 
 /// A set of slots.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SlotSet(Box<[u64; SLOTS / 64]>);
 
 impl SlotSet {

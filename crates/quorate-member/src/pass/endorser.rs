@@ -5,7 +5,6 @@ use super::source::Source;
 use super::view::View;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::formats::head_start::HeadStart;
 use quorate_protocol::formats::horizon::Endorsement;
 use quorate_protocol::rules::endorse::{certify, endorsable, is_of_latest, ripe};
 use quorate_protocol::time::{Micros, Now};
@@ -73,19 +72,14 @@ impl Endorser {
         let by_all = view.faults().reached_by_all(claims(view, books, sources)).unwrap_or_default();
         let a_grace_ago = self.ripen(now.steady, view.settings.grace, books, by_all);
         // Slots that have been joined catch up with each other's horizons, with no second grace.
-        let joined = joined_horizons(books, sources);
-        let a_grace_ago = joined.iter().map(|it| it.ripe).fold(a_grace_ago, Ballot::max);
+        let (joined_ripe, joined) = joined_horizons(books, sources);
+        let a_grace_ago = a_grace_ago.max(joined_ripe);
         let ripe = ripe(books.durable().watermark, by_all, a_grace_ago);
         let (first, waits_until) = self.hurried;
         let hurried =
             if first <= by_all || waits_until <= now.steady { first } else { Ballot::ZERO };
         let watermark = endorsable(books.durable().watermark, ripe, hurried);
-        let is_reached = |it: &Ballot| *it <= books.durable().watermark;
-        let watermark = joined
-            .iter()
-            .map(|it| it.horizon.ballot)
-            .filter(is_reached)
-            .fold(watermark, Ballot::max);
+        let watermark = watermark.max(joined);
         books.raise_endorsed(watermark);
         if watermark == Ballot::ZERO || books.durable().endorsed < watermark {
             return;
@@ -162,9 +156,12 @@ impl Endorser {
     }
 }
 
-/// Its own head starts, and those of its peers whose horizons it has.
-fn joined_horizons(books: &Books, sources: &[Source]) -> Vec<HeadStart> {
+/// The highest ripe part among its own head starts and those of its peers whose horizons it has, and the highest of
+/// their horizons that its watermark has reached.
+fn joined_horizons(books: &Books, sources: &[Source]) -> (Ballot, Ballot) {
     let (own, shown) = (books.durable(), sources.iter().flat_map(|it| it.head_starts.iter()));
     let reached = shown.filter(|it| it.is_reached_by(own.horizon, own.ripe));
-    own.head_starts.iter().chain(reached).cloned().collect()
+    let joined = own.head_starts.iter().chain(reached);
+    let horizons = joined.clone().map(|it| it.horizon.ballot).filter(|it| *it <= own.watermark);
+    (joined.map(|it| it.ripe).max().unwrap_or_default(), horizons.max().unwrap_or_default())
 }

@@ -39,6 +39,7 @@ mod ration;
 mod receipts;
 mod settling;
 mod source;
+mod turns;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};

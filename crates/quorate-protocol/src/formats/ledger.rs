@@ -185,6 +185,10 @@ impl Ledger {
 
     /// Whether all the slots of a peer's head start have its horizon here.
     pub fn has_horizon_of(&self, start: &HeadStart) -> bool {
+        // A peer can show any number of those that the whole set has passed.
+        if start.is_reached_by(self.horizon, self.ripe) {
+            return true;
+        }
         let (horizon, ripe) = self.horizon_of(&start.slots);
         start.is_reached_by(horizon, ripe)
     }

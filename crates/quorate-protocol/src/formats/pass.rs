@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::ballot::{Ballot, Rank};
 use super::batch::{Batch, SignedWrite};
 use super::bounds::{Bounds, Ceiling, State};
-use super::head_start::HeadStarts;
+use super::head_start::{HeadStart, HeadStarts};
 use super::horizon::{Certificates, Endorsement};
 use super::ledger::Ledger;
 use super::votes::Bitmap;
@@ -59,7 +59,7 @@ pub enum Request {
     Open(SlotSet),
     /// Asks for a page.
     Pull {
-        /// Namespaces to report again, with all their evidence.
+        /// Namespaces to report again, with all their evidence. A peer takes [`MAX_REPORTS`] at most.
         #[borsh(deserialize_with = "bounded::list::<MAX_NAMESPACES, _>")]
         again: Vec<Namespace>,
         /// Unless it is empty, a listing of these namespaces' tops begins.
@@ -130,6 +130,11 @@ pub struct Evidence {
     pub head_starts: Option<HeadStarts>,
     /// As much of its horizon's clock as its own clock and a writer's have now reached. Every report has it.
     pub present: Micros,
+}
+
+/// How many more reports' room this evidence takes: one for each head start, and each certificate beyond the usual three.
+pub fn extra_parts(head_starts: &[HeadStart], certificates: &Certificates) -> usize {
+    head_starts.len() + certificates.0.len().saturating_sub(3)
 }
 
 /// What a member says of itself in one namespace.

@@ -24,7 +24,7 @@ use super::pace::Pace;
 use super::view::{Context, View};
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::pass::{
-    Body, MAX_ASKED, MAX_PAGE, MAX_REPORTS, Reply, Report, Request,
+    Body, MAX_ASKED, MAX_PAGE, MAX_REPORTS, Reply, Report, Request, extra_parts,
 };
 use quorate_protocol::map::NodeId;
 use quorate_protocol::offence::Offence;
@@ -38,6 +38,8 @@ const SHARES: u32 = 3;
 const PENALTY: Micros = 10 * SECOND;
 /// How long a peer rests for each signature in its reports.
 const REST_PER_SIGNATURE: Micros = 100;
+/// And for each head start, and each certificate beyond the usual ones, whether or not the replica has a use for it.
+const REST_PER_EXTRA: Micros = 100;
 /// The smallest part of the missed batches that one peer is asked for. A reply holds about as many full ones.
 const FEWEST_BATCHES: usize = 8;
 
@@ -205,7 +207,10 @@ impl Follower {
         self.serial += 1;
         let (asked, mut reply) = peer.pipeline.begin_check(cx, self.serial)?;
         reply.reports.truncate(MAX_REPORTS + 1);
-        let group = view.group();
+        let extras = reply.reports.iter().map(|Report { evidence, .. }| {
+            extra_parts(evidence.head_starts.as_deref().unwrap_or_default(), &evidence.certificates)
+        });
+        let (extras, group) = (extras.sum::<usize>(), view.group());
         for Report { namespace, evidence, .. } in &mut reply.reports {
             let books = namespaces.get(namespace).map(|pass| pass.books());
             evidence.endorsement.take_if(|_| books.is_none());
@@ -215,6 +220,7 @@ impl Follower {
             });
         }
         peer.ready_at = peer.ready_at.max(cx.now)
+            + REST_PER_EXTRA * extras as Micros
             + REST_PER_SIGNATURE * signatures_in(&reply.reports) as Micros;
         let (keys, roots) = match asked {
             Asked::Fetch(_, namespace, keys) => (
@@ -311,6 +317,7 @@ impl Follower {
                 self.lookups.hear(cx.now, serial, heard);
             }
             (Asked::Fetch(serial, _, keys), Body::Writes(writes)) if !writes.is_empty() => {
+                peer.has_left_keys |= writes.len() < keys.len();
                 for write in &writes {
                     let length = write.as_ref().map_or(0, |write| write.ciphertext().len());
                     self.unlanded.0 += quorate_protocol::storage::size(length) as usize;
@@ -361,8 +368,10 @@ impl Follower {
         let level = self.peers.iter().filter(|(_, peer)| peer.is_level(cx));
         let is_quorum_level =
             cx.view.faults().is_quorum(level.filter_map(|it| cx.view.member(*it.0)));
-        let loads = self.peers.iter().map(|(node, peer)| (peer.pipeline.in_flight().len(), *node));
-        for (_, node) in BTreeSet::from_iter(loads) {
+        let loads = self.peers.iter_mut().map(|(node, peer)| {
+            (take(&mut peer.has_left_keys), peer.pipeline.in_flight().len(), *node)
+        });
+        for (.., node) in BTreeSet::from_iter(loads) {
             let Some(member) = cx.view.member(node) else { continue };
             let mut peer = self.peers.remove(&node).expect("it was just listed");
             peer.count_missing(cx, namespaces, member, is_quorum_level);

@@ -1,15 +1,17 @@
 //! How a pass learns its peers' [head starts](quorate_protocol::formats::head_start), and comes to back its own.
 
+use smallvec::SmallVec;
+
 use super::Pass;
 use crate::pass::view::View;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::head_start::{HeadStart, HeadStarts, MAX_HEAD_STARTS};
-use quorate_protocol::formats::pass::Stance;
-use quorate_protocol::map::slot;
+use quorate_protocol::map::{SlotSet, slot};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::endorse::attested;
 use quorate_protocol::rules::pass::Cover;
+use quorate_protocol::table::table;
 
 impl Pass {
     /// Those that a member last showed.
@@ -55,22 +57,47 @@ impl Pass {
 
     /// Takes the horizon that f+1 peers show for the slots of any one's head start.
     pub(super) fn follow_head_starts(&mut self, view: &View) {
-        for HeadStart { slots, .. } in Vec::from_iter(self.lacked_head_starts().cloned()) {
-            let of_member = |member: usize| {
-                let Stance { bounds, .. } =
-                    *self.session(member).stance().filter(|it| self.shares_history(it))?;
-                let own = self.head_starts_of(member).iter().find(|it| it.slots == slots);
-                Some((member, own.map_or(bounds, |it| it.raise(bounds))))
-            };
-            let shown: Vec<(usize, Bounds)> = (0..view.size()).filter_map(of_member).collect();
-            let (horizon, ripe) = attested(view.faults(), &shown);
-            self.books.add_head_start(HeadStart { slots, watermark: Ballot::ZERO, horizon, ripe });
+        for start in self.attested_head_starts(view) {
+            self.books.add_head_start(start);
         }
     }
 
-    fn lacked_head_starts(&self) -> impl Iterator<Item = &HeadStart> {
-        let shown = self.sources.iter().flat_map(|source| source.head_starts.iter());
-        shown.filter(|it| !self.books.latest().has_horizon_of(it))
+    /// Nobody signs head starts. So each is looked at once, and only slots in which f+1 peers are ahead cost more.
+    fn attested_head_starts(&self, view: &View) -> Vec<HeadStart> {
+        let (faults, own) = (view.faults(), self.books.latest());
+        let stance = |member: usize| {
+            let stance = self.session(member).stance().filter(|it| self.shares_history(it))?;
+            Some((member, stance.bounds))
+        };
+        let stances = || (0..view.size()).filter_map(stance);
+        let is_ahead =
+            |it: &Bounds| own.horizon.join(it.horizon) != own.horizon || own.ripe < it.ripe;
+        let ahead = |member: usize| {
+            self.head_starts_of(member).iter().filter(|it| !it.is_reached_by(own.horizon, own.ripe))
+        };
+        let partly = stances().filter(|(at, it)| is_ahead(it) || ahead(*at).next().is_some());
+        if !faults.include_honest(partly.map(|it| it.0)) {
+            return Vec::new();
+        }
+        let wholly = Vec::from_iter(stances().filter(|it| is_ahead(&it.1)).map(|it| it.0));
+        let all = || (0..view.size()).flat_map(|at| ahead(at).map(move |start| (at, start)));
+        let mut by_slots = table::<&SlotSet, SmallVec<[(usize, &HeadStart); 4]>>(view.seed);
+        by_slots.reserve(all().count());
+        all().for_each(|it| by_slots.entry(&it.1.slots).or_default().push(it));
+        let attest = |(_, HeadStart { slots, .. }): (usize, &HeadStart)| {
+            let starts = by_slots.remove(slots)?;
+            let members = starts.iter().map(|it| it.0).chain(wholly.iter().copied());
+            if !faults.include_honest(members) || starts.iter().all(|it| own.has_horizon_of(it.1)) {
+                return None;
+            }
+            let raised = stances().map(|(member, bounds)| {
+                let start = starts.iter().find(|it| it.0 == member);
+                (member, start.map_or(bounds, |it| it.1.raise(bounds)))
+            });
+            let (horizon, ripe) = attested(faults, &Vec::from_iter(raised));
+            Some(HeadStart { slots: slots.clone(), watermark: Ballot::ZERO, horizon, ripe })
+        };
+        all().filter_map(attest).collect()
     }
 
     /// Raises each head start's watermark to its horizon, if nothing in its own slots holds that back. `goal`

@@ -40,6 +40,8 @@ pub struct Disk {
     pub busy: Cell<Micros>,
     /// The next read of a write takes this much longer.
     pub pause: Cell<Micros>,
+    /// What passes before each reading of the stopwatch, so that every step takes time.
+    pub reading_time: Cell<Micros>,
     reads: Cell<u64>,
     pub is_full: bool,
     pub drops: usize,
@@ -177,6 +179,7 @@ impl Host for Disk {
     }
 
     fn stopwatch(&self) -> Micros {
+        self.busy.update(|it| it + self.reading_time.get());
         self.busy.get()
     }
 

@@ -64,6 +64,10 @@ pub struct Puppet {
     /// Whether fetches get its tops, and what they get in their place.
     pub gives_writes: bool,
     pub forged: Option<SignedWrite>,
+    /// How many of a fetch's keys it answers.
+    pub most_writes: usize,
+    /// How many requests it answers in a step.
+    pub most_answers: usize,
     /// It leaves a request unanswered while this passes.
     pub ignores: fn(&Request) -> bool,
     pub requests: Vec<Request>,
@@ -135,7 +139,7 @@ impl Puppet {
                 (report(self), Body::Answers(runs, self.accepted_in.clone()))
             }
             Request::Fetch(_, ids) => {
-                let writes = ids.iter().map(|id| {
+                let writes = ids.iter().take(self.most_writes).map(|id| {
                     self.tops
                         .get(id)
                         .filter(|_| self.gives_writes)
@@ -181,8 +185,8 @@ pub struct Bench {
     pub offers: Vec<Key>,
     pub offences: Vec<Offence>,
     pub to_clients: Vec<group::Reply>,
-    /// What it has answered a follower.
-    answers: VecDeque<Reply>,
+    /// What it has answered its followers.
+    pub answers: VecDeque<(NodeId, Reply)>,
     signed: Signed,
     is_committing: bool,
 }
@@ -261,6 +265,8 @@ impl Bench {
             confirms: false,
             gives_writes: true,
             forged: None,
+            most_writes: usize::MAX,
+            most_answers: 1,
             ignores: |_| false,
             requests: Vec::new(),
             unanswered: VecDeque::new(),
@@ -378,8 +384,9 @@ impl Bench {
             self.member.landed(self.now, &mut self.signed);
         }
         for (node, peer) in &mut self.peers {
-            if let Some(request) = peer.unanswered.pop_front_if(|request| !(peer.ignores)(request))
-            {
+            for _ in 0..peer.most_answers {
+                let next = peer.unanswered.pop_front_if(|request| !(peer.ignores)(request));
+                let Some(request) = next else { break };
                 self.member.learn(&peer.incarnations);
                 self.member.passes.reply(NodeId(*node as u32), peer.answer(request));
             }
@@ -394,7 +401,7 @@ impl Bench {
                     peer.unanswered.push_back(request);
                     assert!(peer.unanswered.len() <= MAX_IN_FLIGHT);
                 }
-                Output::Answer(_, reply) => self.answers.push_back(reply),
+                Output::Answer(follower, reply) => self.answers.push_back((follower, reply)),
                 Output::Check(check) => {
                     self.member.passes.checked(self.now, &self.member.disk, check.run())
                 }
@@ -411,7 +418,7 @@ impl Bench {
         self.member.passes.request(NodeId(1), request);
         for _ in 0..100 {
             self.step();
-            if let Some(reply) = self.answers.pop_front() {
+            if let Some((_, reply)) = self.answers.pop_front() {
                 return reply;
             }
         }

@@ -7,6 +7,7 @@ mod distance;
 mod feeder;
 mod groups;
 mod horizons;
+mod liars;
 mod merges;
 mod pace;
 mod scopes;

@@ -1,0 +1,22 @@
+# One follower's pulls starved a newcomer's copy
+
+**Found by** a tester, a model, with a mock of one faulty server among four.
+
+**How it showed.** The mock asked again for the reports of 16,384 namespaces that don't exist, and then for the 64 pages that held them. A copy of 500,000 keys had reached 200,000 after 30 s, and took 1.7 s without that. Listings that named those namespaces slowed it sevenfold.
+
+**The cause.** Four bounds counted the wrong thing.
+
+| Bound | What it missed | Now |
+|---|---|---|
+| The share of time | Plain pages never waited, yet were charged to the share of all followers | Their time puts off only their own follower's next turn |
+| Turns | Each follower got one request, however costly | The next turn goes to the follower that has had the least time, by start-time fair queueing |
+| The ration | Names in a request were free, as was the copy of all names that opens a session | Each counts as a key |
+| A request's size | One paced request could order 64 unpaced pages | It may ask again for one page of reports. No follower of this wire version has ever asked for more |
+
+**An option that lost,** on paper. A fixed part of the share for each active follower needs no queue. But every mate looks a few keys up now and then, so a member that is catching up would get a ninth of the share with no liar about.
+
+**Tests.** Each of these failed before: `pages_that_never_wait_take_nothing_of_another_followers_share` (2 fetches against 90), `followers_take_turns_by_time_and_not_by_requests`, `the_namespaces_that_a_follower_names_count_against_its_ration` (2,000 listings where the ration covers 12) and `a_follower_may_ask_again_for_no_more_reports_than_a_page_holds`.
+
+**Its kind elsewhere.** The tester suspected that a liar could answer each fetch with one write, just before its claim ran out. That slow a liar soon has its window cut to one request, and loses the keys. But one that stays just within the follower's patience claimed the rest again each time, if it had the lowest number. That is up to 13 s for the 128 keys of one claim. A peer that leaves keys is now asked last in that turn. `a_peer_that_gives_one_write_at_a_time_leaves_the_rest_to_others` showed it, with scripted peers. It was not tried on real processes.
+
+**The cost.** Receipts now come on top of `repair_percent`. A liar still gets an equal part of the share until its ration is spent, and turns that nobody else is waiting for.
