@@ -56,6 +56,8 @@ pub(crate) struct Link {
     pub(crate) retained: usize,
     /// When it last gave a large value that proved true.
     pub(crate) gave_large_at: Option<Micros>,
+    /// How long those have taken.
+    pub(crate) large_values: Delay,
 }
 
 /// A replica's bounds, in each set of slots that it votes on.
@@ -118,6 +120,7 @@ impl Link {
             passed_in: 0,
             retained: 0,
             gave_large_at: None,
+            large_values: Delay::default(),
         }
     }
 
@@ -283,7 +286,7 @@ impl Links {
         if trouble.is_some() && !was_denied {
             link.trouble = trouble;
         }
-        (link.answers, link.votes, link.deferrals) = Default::default();
+        (link.answers, link.votes, link.deferrals, link.large_values) = Default::default();
         if std::mem::replace(&mut link.session, session).is_some() {
             self.review(group);
         }

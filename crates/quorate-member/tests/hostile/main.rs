@@ -33,6 +33,7 @@ mod joint_turns;
 mod lapses;
 mod last_votes;
 mod late;
+mod late_values;
 mod liars;
 mod lines;
 mod listings;

@@ -35,6 +35,8 @@ const DRIFT: Micros = 1000;
 const LONGEST_LULL: Micros = 500 * MILLISECOND;
 /// How long it takes a member to live down one late reply.
 const WORST_FADES: Micros = 2 * SECOND;
+/// A delay that has had no sample for this long counts for half.
+const HALF_LIFE: Micros = 10 * SECOND;
 /// How many unanswered requests are timed for one member.
 const MAX_OWED: usize = 256;
 
@@ -121,6 +123,16 @@ impl Delay {
 
     pub(crate) fn smoothed(&self) -> Micros {
         self.smoothed
+    }
+
+    /// The same, for a kind of reply that may not come again for a long time.
+    pub(crate) fn fading(&self, now: Micros) -> Micros {
+        self.heard.map_or(0, |then| self.smoothed >> ((now - then) / HALF_LIFE).min(63))
+    }
+
+    /// The longest of late, as of the last reply.
+    pub(crate) fn worst(&self) -> Micros {
+        self.worst
     }
 
     /// How long it is likely to take now. A stall shows here before any reply does.

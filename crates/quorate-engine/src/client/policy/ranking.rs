@@ -109,7 +109,7 @@ impl Ranking {
             latency,
             distance,
             slack,
-            deferral: past_liars(links.iter().map(|link| link.deferrals.smoothed()), map),
+            deferral: past_liars(links.iter().map(|link| link.deferrals.fading(now)), map),
         }
     }
 

@@ -466,6 +466,14 @@ impl Lookup {
         if self.open_count == 0 {
             return Progress::Finished;
         }
+        // Other members soon take over from those that keep doing this, and so show whether the queue is real.
+        if now >= deferred_until && self.inflow.take_doubt(now) {
+            let open = self.open.iter().map(|it| usize::from(*it));
+            let sources = open.filter(|it| !self.readers[*it].is_empty()).map(|it| self.source(it));
+            for place in BTreeSet::from_iter(sources.flatten()) {
+                cx.link(round.group, place).score.failed_values(1, 1, slack);
+            }
+        }
         if self.patience() < patience {
             self.follow_ups = None;
             return self.advance(cx, round, false);

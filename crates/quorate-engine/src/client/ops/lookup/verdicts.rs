@@ -92,7 +92,10 @@ impl Lookup {
             match source.zip(of_source).or_else(|| others.find_map(|it| Some((it, shown(it)?)))) {
                 Some((place, write)) => {
                     if write.ciphertext().len() > LARGE_VALUE {
-                        cx.link(cx.group_of(&key.id), place).gave_large_at = Some(cx.now.steady);
+                        let now = cx.now.steady;
+                        let link = cx.link(cx.group_of(&key.id), place);
+                        link.gave_large_at = Some(now);
+                        link.large_values.sample(now, now - self.sent.steady);
                     }
                     Read { write: Some(write), watermark: view.watermark, missing_under: None }
                 }
