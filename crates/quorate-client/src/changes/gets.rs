@@ -245,7 +245,7 @@ impl<'a> Gets<'a> {
                     && self.heads.len() < self.most
                 {
                     self.head_bytes += length;
-                    self.heads.push_back((id, reading, head));
+                    self.heads.push_back((id, Reading { bytes: head.bytes, ..reading }, head));
                 } else {
                     self.blocked.lists.push_back((id, length));
                 }

@@ -33,6 +33,11 @@ pub const REVIEW_INTERVAL: Micros = 200 * MILLISECOND;
 const MOST_MENTIONS: usize = 1 << 16;
 /// How many keys a review reads on one member's word.
 const LONE_READS: usize = 512;
+/// For each review, so many bytes may be read on one member's word and bring no change.
+const LONE_BYTES: usize = 1 << 20;
+/// The bytes count this many times if they were not even the write that it listed. An honest member lists such writes
+/// too, so that holds only once the stream has caught up, and needs no more than f+1 members.
+const FALSE_WEIGHT: usize = 16;
 /// At least this many of the latest readings are remembered.
 const REMEMBERED: usize = 400_000;
 /// A list begins again if a mention has held it back for this many reviews. No list shows an erased top.
@@ -52,6 +57,8 @@ pub struct Reading {
     pub stamp: Stamp,
     /// Whether that version has a value which has not expired.
     pub is_live: bool,
+    /// About how many bytes the get has read.
+    pub bytes: usize,
 }
 
 /// A top that one member has listed, and that the stream has not given.
@@ -70,6 +77,8 @@ struct Mentioned {
     given: Option<Reading>,
     /// Whether a get is due or under way.
     is_busy: bool,
+    /// If that is on the word of f members or fewer, the one that pays for it.
+    asker: Option<usize>,
     /// Whether it may hold an intent that no list shows.
     is_suspect: bool,
     gets: u32,
@@ -83,6 +92,11 @@ impl Mentioned {
         let is_due = !self.is_busy && faults.include_honest(unread);
         self.is_busy |= is_due;
         is_due
+    }
+
+    /// Whether an honest member has a mention of it.
+    fn is_attested(&self, faults: Faults) -> bool {
+        faults.include_honest(self.mentions.iter().map(|it| it.member))
     }
 }
 
@@ -103,6 +117,8 @@ struct Member {
     has_caught_up: bool,
     /// Whether it may have dropped a write that is not below the cursor.
     has_dropped: bool,
+    /// The bytes that have been read in vain on its word, less those that reviews have allowed.
+    debt: usize,
 }
 
 /// What a review finds of one member's mentions.
@@ -146,6 +162,18 @@ impl Tracker {
 
     fn those(&self, test: impl Fn(&Member) -> bool) -> impl Iterator<Item = usize> {
         (0..self.members.len()).filter(move |member| test(&self.members[*member]))
+    }
+
+    /// What f+1 members owe. That is no sign of a lie.
+    fn common_debt(&self) -> usize {
+        self.faults
+            .reached_by_honest(self.members.iter().map(|it| it.debt).enumerate())
+            .unwrap_or(0)
+    }
+
+    /// Nothing is read on the word of a member that owes this much.
+    fn most_debt(&self) -> usize {
+        self.common_debt().saturating_add(LONE_BYTES)
     }
 
     /// Lists may leave out the tops below this.
@@ -214,10 +242,23 @@ impl Tracker {
 
     /// A key to get now, and whether it has been got in vain before. Give the result to [`Tracker::got`].
     pub fn next_get(&mut self) -> Option<(Id, bool)> {
-        let id = self.due.pop_front()?;
-        let key = self.mentioned.get_mut(&id).expect("a busy key stays");
-        key.mentions.iter_mut().for_each(|it| it.in_get = it.in_get.or(it.unread.take()));
-        Some((id, key.gets > 0))
+        loop {
+            let id = self.due.pop_front()?;
+            let key = &self.mentioned[&id];
+            let is_lone = key.asker.is_some() && !key.is_suspect && !key.is_attested(self.faults);
+            let askers =
+                key.mentions.iter().filter(|it| is_lone && it.unread.or(it.in_get).is_some());
+            let asker = askers.map(|it| it.member).min_by_key(|it| self.members[*it].debt);
+            let is_barred = asker.is_some_and(|it| self.members[it].debt >= self.most_debt());
+            let key = self.mentioned.get_mut(&id).expect("a busy key stays");
+            key.asker = asker.filter(|_| !is_barred);
+            if is_barred {
+                key.is_busy = false;
+                continue;
+            }
+            key.mentions.iter_mut().for_each(|it| it.in_get = it.in_get.or(it.unread.take()));
+            return Some((id, key.gets > 0));
+        }
     }
 
     /// Whether the get of this key that is under way follows one that was in vain.
@@ -228,6 +269,7 @@ impl Tracker {
     /// Takes in a get's result, if it had one. Says whether that is a change, which the caller must give
     /// before it uses a later cursor.
     pub fn got(&mut self, id: Id, reading: Option<Reading>) -> bool {
+        let has_caught_up = self.has_caught_up();
         let key = self.mentioned.get_mut(&id).expect("a busy key stays");
         let doublings = if reading.is_some_and(|it| it.is_intent) { 0 } else { key.gets.min(5) };
         (key.is_busy, key.gets, key.retry) = (false, key.gets + 1, self.now + (1 << doublings));
@@ -239,6 +281,16 @@ impl Tracker {
                 .given
                 .is_none_or(|it| (it.stamp, it.is_live) != (reading.stamp, reading.is_live));
         key.given = Some(reading);
+        if let Some(asker) = key.asker.take().filter(|_| !is_change) {
+            let is_true =
+                key.mentions.iter().any(|it| it.member == asker && reading.settles(it.top));
+            let bytes = reading.bytes.saturating_mul(if is_true || !has_caught_up {
+                1
+            } else {
+                FALSE_WEIGHT
+            });
+            self.members[asker].debt = self.members[asker].debt.saturating_add(bytes);
+        }
         key.mentions.retain(|mention| {
             let is_settled = reading.settles(mention.top);
             self.members[mention.member].mentions -= usize::from(is_settled);
@@ -260,6 +312,8 @@ impl Tracker {
     /// Moves the cursor, and finds the keys that need another get. Returns the members whose lists must begin
     /// again. No later page of their present lists may be passed on.
     pub fn review(&mut self) -> Vec<usize> {
+        let allowed = self.most_debt();
+        self.members.iter_mut().for_each(|it| it.debt = it.debt.saturating_sub(allowed));
         let arrears = self.find_arrears();
         for (member, arrears) in self.members.iter_mut().zip(&arrears) {
             if arrears.is_stuck {
@@ -289,7 +343,7 @@ impl Tracker {
         let mut all = vec![none; self.members.len()];
         for (id, key) in &mut self.mentioned {
             let given = key.given.map_or(Ballot::ZERO, |it| it.rank.ballot);
-            let is_attested = self.faults.include_honest(key.mentions.iter().map(|it| it.member));
+            let is_attested = key.is_attested(self.faults);
             let has_failed = key.mentions.iter().any(|it| it.in_get.is_some());
             let mut is_due = (is_attested || has_failed || key.is_suspect) && key.retry <= self.now;
             for mention in &key.mentions {
@@ -297,6 +351,7 @@ impl Tracker {
                 if !key.is_busy && !is_due && mention.unread.is_some_and(|it| it < self.now) {
                     arrears.lone_reads += 1;
                     is_due = is_jammed || arrears.lone_reads <= LONE_READS;
+                    key.asker = is_due.then_some(mention.member);
                 }
                 let unread = mention.in_get.or(mention.unread);
                 let claim = member.claim.filter(|claim| mention.since <= claim.made);

@@ -21,7 +21,8 @@ fn top(write: u64) -> Fingerprint {
 
 fn reading(write: u64) -> Reading {
     let rank = Rank { ballot: ballot(write), fingerprint: top(write) };
-    Reading { rank, is_intent: false, stamp: Stamp::Written(rank.ballot), is_live: true }
+    let bytes = write as usize % 3 * LONE_BYTES / 2;
+    Reading { rank, is_intent: false, stamp: Stamp::Written(rank.ballot), is_live: true, bytes }
 }
 
 /// A write is its counter. With the liar's vote, two honest members can choose it, at any later time.
@@ -201,4 +202,70 @@ fn a_liar_alone_costs_a_bounded_number_of_gets_and_mentions() {
     assert!(
         count == MOST_MENTIONS as u128 && tracker.has_caught_up() && tracker.cursor() == ballot(9)
     );
+}
+
+/// How many old values of 1 MiB are read in 100 reviews, eight at a time. Before each review the `members` list some,
+/// which `keys` gives by member and review, with this write as their top. The true one is 2.
+fn old_values_read(members: &[usize], keys: fn(u128, u128) -> u128, write: u64) -> usize {
+    let (mut tracker, mut count) = (Tracker::new(Faults(1), ballot(5), 1), 0);
+    end_lists(&mut tracker, 0..3, 0);
+    for review in 0..100 {
+        for &member in members {
+            let first = keys(member as u128, review);
+            (first..first + 500)
+                .for_each(|it| tracker.listed(member, Id(it.to_le_bytes()), top(write)));
+        }
+        let (changed, mut changes) = (Id((u128::MAX - review).to_le_bytes()), 0);
+        (0..2).for_each(|member| tracker.listed(member, changed, top(10)));
+        tracker.review();
+        while let ids @ [_, ..] =
+            &Vec::from_iter(std::iter::from_fn(|| tracker.next_get()).take(8))[..]
+        {
+            for &(id, _) in ids {
+                let found =
+                    Reading { bytes: 1 << 20, ..reading(if id == changed { 10 } else { 2 }) };
+                changes += usize::from(tracker.got(id, Some(found)));
+                count += usize::from(id != changed);
+            }
+        }
+        assert_eq!(changes, 1);
+    }
+    count
+}
+
+#[test]
+fn a_liar_alone_costs_a_bounded_number_of_bytes() {
+    let (false_tops, true_tops) =
+        (old_values_read(&[LIAR], |_, _| 0, 3), old_values_read(&[LIAR], |_, at| 500 * at, 2));
+    assert!((1..=16).contains(&false_tops), "{false_tops} MiB for false tops");
+    assert!((90..=110).contains(&true_tops), "{true_tops} MiB for tops below the cursor");
+}
+
+#[test]
+fn members_are_not_held_to_that_bound_if_an_honest_one_is_among_them() {
+    let count = old_values_read(&[0, 1], |member, at| (member << 32) + 500 * at, 2);
+    assert!(count > 10_000, "{count} MiB");
+}
+
+#[test]
+fn a_key_that_another_member_names_while_it_waits_is_read_whatever_the_first_owes() {
+    let (mut tracker, ids) = (Tracker::new(Faults(1), ballot(5), 1), [1, 2].map(|it| Id([it; 16])));
+    ids.iter().for_each(|id| tracker.listed(LIAR, *id, top(3)));
+    (0..2).for_each(|_| _ = tracker.review());
+    let first = tracker.next_get().unwrap().0;
+    tracker.got(first, Some(reading(2)));
+    let other = ids[usize::from(first == ids[0])];
+    tracker.listed(0, other, top(6));
+    assert_eq!(tracker.next_get(), Some((other, false)));
+}
+
+#[test]
+fn a_member_in_debt_keeps_no_other_members_key_from_being_read() {
+    let (mut tracker, ids) = (Tracker::new(Faults(2), ballot(5), 1), [1, 2].map(|it| Id([it; 16])));
+    for (id, members) in ids.into_iter().zip([&[LIAR][..], &[LIAR, 0]]) {
+        members.iter().for_each(|member| tracker.listed(*member, id, top(3)));
+        (0..2).for_each(|_| _ = tracker.review());
+        assert_eq!(tracker.next_get(), Some((id, false)));
+        tracker.got(id, Some(Reading { bytes: 1 << 30, ..reading(2) }));
+    }
 }

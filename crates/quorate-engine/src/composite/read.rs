@@ -56,7 +56,8 @@ async fn finish(handle: &Handle, id: Id, first: Success) -> Result<(Reading, Ans
         seen.source,
         seen::Source::Intent(..) | seen::Source::OldIntent { has_entry: true }
     );
-    let reading = Reading { rank, is_intent, stamp: seen.version.stamp, is_live: seen.is_live };
+    let (stamp, is_live) = (seen.version.stamp, seen.is_live);
+    let reading = Reading { rank, is_intent, stamp, is_live, bytes: bytes_read };
     Ok((reading, answer(seen.version.kept(seen.is_live), seen.public(), bare)))
 }
 
