@@ -214,8 +214,8 @@ fn import_around(cluster: &mut TestCluster, source: Valkey, commands: &'static s
 
 #[test]
 fn it_fails_if_the_source_is_written_meanwhile() {
-    let changes =
-        ["DEL a", "DEL later", "INCR a", "SET new 1", "PERSIST later"].map(|it| (it, true));
+    let changes = ["DEL a", "DEL later", "INCR a", "SET new 1", "XADD new * a 1", "PERSIST later"]
+        .map(|it| (it, true));
     let others = ["SELECT 1|SET a 2", "DEBUG SLEEP 2"].map(|it| (it, false));
     for (commands, is_torn) in changes.into_iter().chain(others) {
         let mut cluster = TestCluster::start(1);

@@ -43,7 +43,7 @@ pub(super) fn copy(
         })?)
     });
     let ended = ended.and_then(|first| {
-        ensure!(first.still_holds(client, &mut source).context(READ_FAILED)?, TORN);
+        ensure!(first.still_holds(client, &mut source, skipped > 0).context(READ_FAILED)?, TORN);
         ensure!(skipped == 0, "skipped {}, which the output lists", count(skipped, "key"));
         Ok(())
     });

@@ -26,13 +26,22 @@ impl FirstReading {
         Ok(())
     }
 
-    /// Whether the source holds just the same, but for the keys that have expired.
-    pub(super) fn still_holds(self, client: &Client, source: &mut Source) -> Result<bool> {
+    /// Whether the source holds just the same, but for the keys that have expired. A key that can't be imported is new,
+    /// unless the first reading `has_skipped` any.
+    pub(super) fn still_holds(
+        self,
+        client: &Client,
+        source: &mut Source,
+        has_skipped: bool,
+    ) -> Result<bool> {
         let Self(mut first) = self;
         first.sort_unstable();
         first.dedup_by_key(|(id, _)| *id);
         source.rewind();
         while let Some(page) = source.next(client)? {
+            if !has_skipped && page.iter().any(Result::is_err) {
+                return Ok(false);
+            }
             for entry in page.into_iter().flatten() {
                 let id = fingerprint(client, &entry)?;
                 let Ok(place) = first.binary_search_by_key(&id, |(id, _)| *id) else {
