@@ -18,6 +18,7 @@ Each value is now held to 1 MiB by itself, which the old sum implied. So a libra
 
 **What no longer follows the limit.** A connection's first waves keep their 256 KiB, and a list's spill is urgent at 192 KiB, as before.
 
-**Beside 0.5.0.** No stored form and no message has changed. Its renewals already wrote intents with two values of 1 MiB, and its merged attempts had any number of large ones. As a home it refuses a transaction that passes its own limit, which then runs at its origin.
+**Beside 0.5.0.** No stored form and no message has changed. Its renewals already wrote intents with two values of 1 MiB, and its merged attempts had any number of large ones. As a home it refuses a transaction that passes its own limit, which then runs at its origin. That is from reading.
+A gateway of this release was killed twelve times around transactions that replaced three values of 1 MiB, on servers of 0.5.0. A gateway of 0.5.0 then read all or none of each, and deleted the keys. Eleven had not committed.
 
 **Cost.** One transaction can pass a quota by 4 MiB before the replicas say that it is full. One that is too large for a slow link now times out, where it was refused at once.

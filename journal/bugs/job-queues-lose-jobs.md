@@ -27,3 +27,6 @@ Dramatiq only logs a refusal of a pipeline's next step or a callback. If its dea
 **Cost.** Each job of Celery's recipe leaves a dead key for a day.
 
 **Tests.** `tests/redis-clients/backlogs.py` runs both recipes as the manual prints them, and has the two known issues. `a_transaction_changes_and_moves_keys_that_are_as_long_as_a_value_may_be` and `a_transaction_replaces_the_longest_values_however_many_they_are` test the limit.
+
+With small jobs, in one run each: Celery's stock worker exited at 1,023 jobs, and with the recipe it held and ran all of 1,500. Dramatiq's recipe stored 1,115 retries at once, and all of 1,400 jobs ran.
+Its producer was refused after 3,887 jobs, which all ran. The Celery recipe's stop at 10,000 was tested only with an index that had been filled directly.

@@ -22,3 +22,6 @@ One transaction takes at most half of the places.
 **Tests.** `a_lone_attempt_takes_its_usual_rounds_although_its_clients_limits_are_full` and `a_wide_transaction_that_is_held_up_keeps_no_other_from_beginning`. The mutant is `attempt-waits-for-the-window`.
 The engine's tests and the member's tests of slow links and slow clients passed unchanged. So did the model's seeds 911000000 to 911020000.
 The seeds 910000600 and 910000907 fail for liveness, as they do on 0.5.0.
+
+The tester's `MGET` of 8,000 balances passed in three of four runs, on the dev profile and four cores of a busy machine. It took 0.7 to 1.5 s there, and the run that failed lost one `MGET` and no payment.
+It failed all three runs beside other loads on the same cores, where payments took 0.6 s even before the first `MGET`.
