@@ -1,6 +1,6 @@
 """`restore --at` gives an older state than the backup has for that time.
 
-Trigger: the clock of 0.5.0's backup jumped 30 days during a step, which misdated all its later points.
+Trigger: the clock of 0.5.0's backup jumped a minute during a step, which misdated its next points.
 --control leaves the clock alone.
 """
 
@@ -47,7 +47,8 @@ redis.store([("SET", n, n) for n in range(20_000)])
 wait_until("no step runs", lambda: not is_in_step())
 while not is_in_step():
     pass
-set_clock("+0" if CONTROL else "+30d")
+set_clock("+0" if CONTROL else "+60")
+misdated_until = time.time() + 70
 time.sleep(5)
 set_clock("+0")
 backup.stop(signal.SIGTERM)
@@ -61,6 +62,8 @@ redis.store([("SET", "state", "later")])
 backup.start()
 await_point()
 backup.stop(signal.SIGTERM)
+# It refuses while those dates are yet to come.
+time.sleep(max(0, misdated_until - time.time()))
 words = f"restore points --identity identity --signer app.cred --at {wanted} --merge --prefix state"
 cluster.run(*words.split())
 verdict((state := redis("GET", "state")) != b"wanted", f"it restored {state!r}")
