@@ -7,7 +7,7 @@ Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug th
 
 | | Bug | Tried so far |
 |---|---|---|
-| Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
+| Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses. With the recipes, Celery still drops one whose record a full namespace refuses, and Dramatiq a next step or a callback | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
 | Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
 | Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
 | Closing a namespace | Once an outdated copy of the owner's file has reopened, `share` or `revoke` with the latest copy takes that rotation for the whole history. A lost member that is down when an offline salvage is delivered is not held | [reopen-trusts-a-partial-record](bugs/reopen-trusts-a-partial-record.md), [salvage-leaves-a-namespace-open](bugs/salvage-leaves-a-namespace-open.md) |
@@ -29,12 +29,10 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Deadlocked updates | A preempted attempt must write its key again, and queues behind an update of its own client, which waits 250 ms for that attempt. The rate falls to a fiftieth | Let an attempt's write pass an update that it blocks |
 | Homes | A home waits for consent for a quarter of its own timeout, and a dismissed write returns to it. Only the home applies the limit of 16 KiB, and a `SET` is shown no value. An origin never learns that a script is slow there. A link that has never failed takes jobs while it dials | Run a write at its own gateway once its home has failed it |
 | Halved waves | A new connection has seen no value's size, so its pipeline goes as one transaction. Each half reads its values again, and no reply renews the timeout | Size the next wave by the values that were read |
-| Scripts' missing keys | A run is shown an undeclared key as absent. A script that raises an error on that finds one more in each run | Fetch more with each run |
+| Scripts' missing keys | A run is shown an undeclared key as absent, and a missing page's elements as empty. A script that raises an error on that finds one more in each run | Fetch more with each run |
 | Similar strings | Lua 5.1.5 hashes 32 bytes of a string, so the time grows with the square of their count | Hash every byte, as Redis does |
 | Slow `DEL`s | Values are read in waves of 4 MiB, one after another, so 120 MiB take over 30 rounds | Let those waves overlap |
-| Copies that stop fitting | A set stays copied while its member turns away its writes. A refused write pauses the fetches of its whole namespace, in every set | Take the set out again, and pause each set by itself |
-| Changes of the list | `cluster show` still lacks the group while an offline `abandon` is under way. Clients prefer a cached map whose addresses reach nobody. `Providers::check` compares only the sum of the providers' excess | Set the list aside, try the first map's addresses, and compare each provider's share |
-| Liars' costs | Invented head starts are searched at every tick. `FEW_AT_RISK` and `LONE_READS` count keys and not bytes. The ranking ignores late deferred values. Plain pulls are served at once, and charged to every follower | Count only what f+1 peers show, weigh by bytes, rank by that delay, and keep an account for each follower |
+| A liar's false tops | A backup's round goes on with the first 2f+1 lists while few rows are disputed, whatever their size. So 250 old values of 1 MB are downloaded in every round | Weigh `FEW_AT_RISK` by bytes, or check by fingerprint |
 | One stalled namespace | A newcomer adopts a set only once every namespace has merged. The commonest stall is [a revoked writer's write on one voter](stalled-seeds.md#the-commonest-in-the-product-a-write-that-is-neither-copied-nor-passed) | Let only that namespace wait. Its old owners must then keep its keys, which needs a model |
 | Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |
 
@@ -49,6 +47,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
 | Slow shared connections | A connection fails some payments if each takes over half of the timeout. [Changes of the map](switching-under-load.md) no longer showed that, but still more than double the p99 | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
 | A gateway's restart | A command that crosses its connection's close fails without having run. redis-py's asyncio pool gives the name of the blocking one, which looks before it sends, and so is closed at the one moment that is sure to fail. On a Unix socket the old run also waits for a reply to be read, and accepts nobody for 5.5 s | [restarting-a-gateway](restarting-a-gateway.md#the-last-reply-and-the-close-travel-together) |
+| Bulk writes through two gateways | With ordered pipelines, 8,192 callers, 200,000 keys and a round trip of 30 ms, on cores that other work shared. At f = 1, starts of 10 s failed in 2 of 6 with 0.5.0, and in 6 of 8 after the deadlock's fix. One late wave now also closes its connection, which fails all 4,096 `SET`s on it. The waves that were late have not been traced again | [large-attempts](large-attempts.md#what-still-fails), [transaction-waits-for-its-own-limits](bugs/transaction-waits-for-its-own-limits.md) |
 | Busy backups | On 48 groups at 40,000 writes a second, `backup --follow` missed every hold, since a hold ignores how long its rounds take. Its main thread now works half as much, which has not been tried at that size. A member that lags for over 35 s beside f liars makes a first step copy its whole group | [speed of backups](speed-of-backups.md#steps-on-many-groups). Untried: size the hold from the last round, up to 750 ms |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
@@ -66,6 +65,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
 | Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
+| Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting | [switch-without-room](bugs/switch-without-room.md) |
 | Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Restores in little room | The pages of a deleted list leave records for a grace, and the restored ones have other names | [overwriting-in-little-room](overwriting-in-little-room.md) |

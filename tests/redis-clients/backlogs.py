@@ -33,6 +33,14 @@ def eventually(holds: Callable[[], object]) -> None:
         time.sleep(0.05)
 
 
+def set_quota(quota: str) -> None:
+    operator = json.loads(Path(os.environ["MANIFEST"]).read_text())["operator_dir"]
+    command = [os.environ["QUORATE"], "--json", "namespace"]
+    usage = json.loads(subprocess.check_output([*command, "usage", "--dir", operator]))
+    (namespace,) = (it["namespace"] for it in usage["namespaces"])
+    subprocess.check_output([*command, "quota", namespace, quota, "--dir", operator])
+
+
 class Backlog(unittest.TestCase):
     """Has a gateway whose timeout a busy machine does not reach."""
 
@@ -91,9 +99,9 @@ class Celery(Backlog):
             PYTHONPATH=str(self.directory),
         )
 
-    def kept(self, transport: str, count: int) -> Any:
+    def kept(self, transport: str, count: int, padding: str = PADDING) -> Any:
         """How many of these scheduled jobs are in the queue after a worker has taken them."""
-        self.send(count, countdown=3600)
+        self.send(count, padding, countdown=3600)
         worker, index = self.worker(transport), "unacked_index" if transport == "redis" else "taken"
         eventually(lambda: worker.poll() is not None or self.store.zcard(index) == count)
         worker.terminate()
@@ -105,6 +113,17 @@ class Celery(Backlog):
 
     def test_known_issue_the_stock_broker_loses_a_job_once_its_hash_is_full(self) -> None:
         self.assertLess(self.kept("redis", 20), 20)
+
+    def test_known_issue_the_recipe_loses_a_job_that_it_takes_in_a_full_namespace(self) -> None:
+        # A first worker stores its queue's binding, and gives the job back.
+        self.assertEqual(self.kept(self.RECIPE, 1, padding=""), 1)
+        self.addCleanup(set_quota, "none")
+        set_quota("1KiB")
+        worker = self.worker(self.RECIPE)
+        eventually(lambda: self.store.llen("celery") == 0)
+        worker.terminate()
+        worker.wait()
+        self.assertEqual(self.store.llen("celery") + self.store.zcard("taken"), 0)
 
     def test_the_recipe_keeps_more(self) -> None:
         self.assertEqual(self.kept(self.RECIPE, 20), 20)
@@ -177,6 +196,21 @@ class Dramatiq(Backlog):
         self.is_up.set()
         self.worker(actor)
         eventually(lambda: len(self.done) == 5 and self.stored() == 10)
+
+    def test_known_issue_the_recipe_drops_a_pipelines_next_step_if_its_queue_is_full(self) -> None:
+        first = self.actor("quorate_broker", 100)
+        step = first.message_with_options(args=(1, PADDING), pipe_ignore=True)
+        step = step.copy(queue_name="unserved")
+        for _ in range(10):
+            first.broker.enqueue(step)
+        self.is_up.set()
+        worker = dramatiq.Worker(first.broker, queues={"default"}, worker_timeout=100)
+        worker.start()
+        self.addCleanup(worker.stop)
+        steps: Any = dramatiq.pipeline([first.message(0, ""), step], broker=first.broker)
+        steps.run()
+        eventually(lambda: self.done and self.stored() == 0)
+        self.assertEqual(self.store.hlen(f"{self.run_id}:unserved.msgs"), 10)
 
     def test_the_recipe_refuses_a_producer_and_runs_every_job_that_it_has_accepted(self) -> None:
         actor = self.actor("quorate_broker", 100)

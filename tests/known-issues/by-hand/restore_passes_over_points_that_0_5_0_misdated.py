@@ -11,7 +11,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
-from harness import CONTROL, Cluster, Gateway, Process, setting, verdict, wait_until
+from harness import CONTROL, Cluster, Gateway, Process, verdict, wait_until
 
 
 def set_clock(offset: str) -> None:
@@ -39,7 +39,8 @@ words = "backup points --recipient identity.pub --follow --every 4s"
 backup = Process(cluster, "backup", *words.split())
 backup.stop()
 set_clock("+0")
-faked = [f"LD_PRELOAD={setting(1)['LD_PRELOAD']}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+faked = [f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 faked += [f"FAKETIME_TIMESTAMP_FILE={Path.cwd()}/clock", "FAKETIME_NO_CACHE=1"]
 backup.start("env", *faked, old, *backup.words)
 await_point()

@@ -24,6 +24,7 @@ CONTROL = "--control" in sys.argv
 PATIENCE = 90
 BUG_SHOWED = 42
 OWNER = ("--owner", "app.owner", "--map", "cluster.map")
+ENVIRONMENT = {**os.environ, "QUORATE_CONFIG": "app.toml", "QUORATE_DIR": "."}
 PORTS = itertools.count(7400)
 
 
@@ -148,25 +149,15 @@ class Redis:
         return replies
 
 
-def setting(clock: float = 0) -> dict[str, str]:
-    environment = {**os.environ, "QUORATE_CONFIG": "app.toml", "QUORATE_DIR": "."}
-    if clock:
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        environment |= {"LD_PRELOAD": str(library), "FAKETIME": f"{clock:+}"}
-        environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-    return environment
-
-
 class Process:
-    def __init__(self, cluster: "Cluster", name: str, *words: str, clock: float = 0) -> None:
-        """Its wall clock is `clock` seconds ahead."""
-        self.cluster, self.name, self.words, self.clock = cluster, name, words, clock
+    def __init__(self, cluster: "Cluster", name: str, *words: str) -> None:
+        self.cluster, self.name, self.words = cluster, name, words
         self.start()
 
     def start(self, *other_command: str) -> None:
         with open(f"{self.name}.log", "ab") as log:
             command = other_command or (str(self.cluster.program), *self.words)
-            self.child = subprocess.Popen(command, stdout=log, stderr=log, env=setting(self.clock))
+            self.child = subprocess.Popen(command, stdout=log, stderr=log, env=ENVIRONMENT)
 
     def log(self) -> str:
         return Path(f"{self.name}.log").read_text(errors="replace")
@@ -190,13 +181,12 @@ class Gateway(Process):
         is_patient: bool = False,
         options: Sequence[str] = (),
         namespace: str = "app",
-        clock: float = 0,
     ) -> None:
         """A patient gateway gives each command a minute, so that a busy machine fails none."""
         self.port = next(PORTS)
         config = f"{namespace}-patient.toml" if is_patient else f"{namespace}.toml"
         words = ["--config", config, "gateway", "--listen", f"127.0.0.1:{self.port}"]
-        super().__init__(cluster, f"gateway{self.port}", *words, *options, clock=clock)
+        super().__init__(cluster, f"gateway{self.port}", *words, *options)
         wait_until("the gateway listens", self.listens)
 
     def listens(self) -> bool:
@@ -232,7 +222,7 @@ class Replica(Process):
         Path(f"{name}.toml").write_text(
             f'key_file = "{name}.key"\nmap_file = "cluster.map"\ndata_dir = "{self.disk}/data"\n'
             f'runtime_dir = "{self.runtime_dir}"\nlisten = "127.0.0.1:{port}"\n'
-            f'metrics = "127.0.0.1:{self.metrics}"\n[tuning]\n{cluster.tuning}\n'
+            f'metrics = "127.0.0.1:{self.metrics}"\n'
         )
         cluster.run("format", "--config", f"{name}.toml")
         super().__init__(cluster, name, "serve", "--config", f"{name}.toml")
@@ -244,11 +234,6 @@ class Replica(Process):
         except OSError:
             return 0
 
-    def reboot(self) -> None:
-        """Stops it, and forgets what a reboot would."""
-        self.stop()
-        shutil.rmtree(self.runtime_dir)
-
     def fill_disk(self, leaving: int = 0) -> None:
         """Another program takes the free space."""
         disk = os.statvfs(self.disk)
@@ -258,17 +243,12 @@ class Replica(Process):
 
 
 class Cluster:
-    """With `disk`, each replica has a disk of that size. `tuning` is a line of their settings."""
+    """With `disk`, each replica has a disk of that size."""
 
     def __init__(
-        self,
-        program: Path = QUORATE,
-        disk: str | None = None,
-        faults: int = 1,
-        groups: int = 1,
-        tuning: str = "",
+        self, program: Path = QUORATE, disk: str | None = None, faults: int = 1, groups: int = 1
     ) -> None:
-        self.program, self.faults, self.tuning = program, faults, tuning
+        self.program, self.faults = program, faults
         self.entries: dict[str, str] = {}
         self.run("keygen", "--operator", "operator.key")
         ports = {f"s{n}": self.enrol(f"s{n}") for n in range(groups * (3 * faults + 1))}
@@ -291,23 +271,6 @@ class Cluster:
         entries = "".join(self.entries[name] for name in names)
         Path("servers.toml").write_text(f"faults = {self.faults}\n{entries}")
 
-    def group(self, number: int) -> list[Replica]:
-        servers = json.loads(self.run("--json", "cluster", "show"))["servers"]
-        names = {server["name"] for server in servers if server["group"] == number}
-        return [replica for replica in self.replicas if replica.name in names]
-
-    def begin_to_keep_only(self, kept: Sequence[Replica]) -> None:
-        """Interrupts `cluster apply` once it has signed the map with which the copy begins."""
-        self.write_list(replica.name for replica in kept)
-        first = Path("cluster.map").read_bytes()
-        apply = Process(self, "apply", "cluster", "apply")
-        while Path("cluster.map").read_bytes() == first:
-            need(apply.child.poll() is None, "`cluster apply` has ended")
-            time.sleep(0.0005)
-        apply.stop()
-        # A client hands the servers that map, in case the command had yet to.
-        self.attempt("list", "--prefix", "none")
-
     def add_namespace(self, name: str) -> None:
         owner = f"{name}.owner"
         self.run("namespace", "create", owner)
@@ -318,7 +281,7 @@ class Cluster:
 
     def attempt(self, *words: str) -> subprocess.CompletedProcess[str]:
         command = [str(self.program), *words]
-        return subprocess.run(command, env=setting(), capture_output=True, text=True, check=False)
+        return subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True, check=False)
 
     def run(self, *words: str) -> str:
         ran = self.attempt(*words)
@@ -355,11 +318,11 @@ class Lab(Cluster):
             shutil.copy(f"lab/operator/{name}", name)
         self.add_namespace("app")
 
-    def pause(self, seconds: float, count: int = 4) -> None:
-        for node in self.nodes[:count]:
+    def pause(self, seconds: float) -> None:
+        for node in self.nodes:
             os.kill(node["pid"], signal.SIGSTOP)
         time.sleep(seconds)
-        for node in self.nodes[:count]:
+        for node in self.nodes:
             os.kill(node["pid"], signal.SIGCONT)
 
     def take_over_first(self) -> Process:
