@@ -58,3 +58,9 @@ A new connection had forgotten how long calls take. With transactions of 800 ms 
 |---|---|---|
 | A connection's first pipeline, if the network has delivered its first write and not one byte more | It looks like a caller that waits for each reply. Retiring those too would close every pool's connections in each stall | `known_issue_a_connections_first_pipeline_goes_on_if_only_its_failed_write_had_come` |
 | A library whose retries are on, if the rest of its pipeline crosses the close | ioredis sends unawaited commands again. redis-py sends the whole pipeline again, if its input pauses a second time, for half a timeout. The manual says to turn both off | `test_known_issue_ioredis_by_default_sends_the_rest_again` |
+
+## The stage `unknown-outcomes`
+
+It runs with the default order again. Each stranded increment has a connection of its own, and its control then shows 101 and 222 wrong counts in two runs.
+
+It requires a `SET` of unknown outcome, which few faults give: three pipelines in a run on 0.5.0, and two, none and four since. A retired connection refuses some of those `SET`s, and the run with none failed as proving nothing. Its faults now go on until there is one.

@@ -161,14 +161,28 @@ def check_stranded(binaries: Path, place: Path, settle: str) -> list[str]:
     return client.check(Counter())
 
 
-def afflict(cluster: Cluster, faults: int, seed: int, seconds: int, tally: Counter[str]) -> None:
+def afflict(
+    cluster: Cluster,
+    faults: int,
+    seed: int,
+    seconds: int,
+    tally: Counter[str],
+    erasers: list[Client],
+) -> None:
+    """Few faults catch a SET in flight, so it goes on until one has, for four times as long at most."""
+
+    def is_over() -> bool:
+        events = (event for client in erasers for event in client.history)
+        has_case = any(it.step == "set" and it.reply is Failure.UNKNOWN for it in events)
+        return time.monotonic() >= deadline + (0 if has_case else 3 * seconds)
+
     draw, deadline = random.Random(seed), time.monotonic() + seconds
     honest = [replica for replica in cluster.replicas if not replica.is_liar]
     kinds = ["kill gateway", "kill gateway", "pause gateway", "pause", "kill", "reboot", "rotate"]
     rotate = ("namespace", "rotate", *cluster.owner, "--keep", "client/dev.credential")
     with ThreadPoolExecutor(1) as background:
         rotation = None
-        while time.monotonic() < deadline:
+        while not is_over():
             for kind in draw.sample(kinds, len(kinds)):
                 gateway = draw.choice(cluster.gateways)
                 victims = [replica.process for replica in draw.sample(honest, faults + 1)]
@@ -235,7 +249,7 @@ def main() -> None:
             jobs = [threads.submit(each.count, stop, args.settle_with) for each in counters]
             jobs += [threads.submit(each.log_in_and_out, stop, args.erase_with) for each in erasers]
             try:
-                afflict(cluster, args.faults, args.seed, args.duration, tally)
+                afflict(cluster, args.faults, args.seed, args.duration, tally, erasers)
             finally:
                 stop.set()
         for job in jobs:
