@@ -14,7 +14,7 @@ It does so in pieces of 64 KiB, which also splits the huge pages that it asked f
 | **Whole huge pages, each minute or once the process is idle** | As the first, between two purges | |
 
 The first two rows are earlier measurements, made with mimalloc's environment variables, which still override the choice. A thread looks at the process's CPU time every two seconds, since mimalloc purges only when it is called.
-A process never holds more than it once had in use, rounded to huge pages, so no stated bound changes.
+I wrote here that a process never holds more than it once had in use, so that no stated bound changed. That was wrong, and [the bounds were mended later](memory-bounds.md).
 
 ### What an idle process keeps
 
@@ -26,7 +26,7 @@ The stage `drops` of `tests/promises/run` writes and drops 160,000 keys, and the
 | **Small pieces after 10 s of idleness** | 42 | 122, and the least had 97 | 106 |
 | Small pieces always, by `MIMALLOC_MINIMAL_PURGE_SIZE=64` | 49 | It failed too, and the figure was not recorded | 113 |
 
-**The stage still fails,** and was not loosened. In one idle replica 48 MiB of the resident heap were pages of zeros, and 61 were not. The zeros are most likely parts of huge pages that were never written, which mimalloc does not purge since it never freed them.
+**The stage still failed in 0.5.0,** and was not loosened. In one idle replica 48 MiB of the resident heap were pages of zeros, and 61 were not. The zeros are most likely parts of huge pages that were never written, which mimalloc does not purge since it never freed them.
 In a smaller trial, a replica with `MIMALLOC_ALLOW_THP=0` kept 37 MiB where it otherwise kept 97. The threads' caches of blocks may pin pages too.
 
 Huge pages stay on, because turning them off costs about 7% of all CPU. The release ran both ways at once, on eight cores each, four times with the cores swapped in turn. Without them it did 0.91 to 0.95 as many `SET`s a CPU-second, 0.86 to 0.94 as many gets, 0.86 to 1.04 of the wallet mix, 0.91 to 1.04 of the transfers and 0.87 to 0.98 of the payments.

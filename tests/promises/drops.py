@@ -25,6 +25,8 @@ from rig import Cluster, Command, Link, Replica, directory, require, running, wa
 ACCOUNTS = {f"account/{n}": str(n).encode() * 100 for n in range(2000)}
 # The gateways' roster is a record too.
 LIVE_RECORDS = len(ACCOUNTS) + 1
+# An ordered pipeline is a transaction, which leaves one of these hidden records for good.
+STATUS_RECORDS = 256
 SESSION = b"s" * 1000
 GRACES = 10
 # A store keeps a segment or two of garbage, and an allocator some free pages.
@@ -123,7 +125,9 @@ def check(cluster: Cluster, dead: list[str]) -> None:
 
 
 def wait_until_dropped(cluster: Cluster) -> float:
-    return wait_until("only live keys are left", lambda: records(cluster) == LIVE_RECORDS, 180)
+    hidden = 0 if "--unordered-pipelines" in cluster.gateways[0].command else STATUS_RECORDS
+    counts = range(LIVE_RECORDS, LIVE_RECORDS + hidden + 1)
+    return wait_until("only live keys are left", lambda: records(cluster) in counts, 180)
 
 
 def level_off(cluster: Cluster, grace: int, rate: int) -> list[str]:
@@ -229,10 +233,11 @@ def main() -> None:
     parser.add_argument("--attack", default="mixed")
     parser.add_argument("--grace", type=int, default=8, help="in seconds")
     parser.add_argument("--rate", type=int, default=2000, help="keys a second")
+    parser.add_argument("--unordered-pipelines", action="store_true", help="counts exactly")
     args = parser.parse_args()
     binaries = args.binaries.resolve()
-    # An ordered pipeline is a transaction, whose status record would stay and spoil the exact counts.
-    options = f"--faults 3 --liars 3 --attack {args.attack} --unordered-pipelines"
+    options = f"--faults 3 --liars 3 --attack {args.attack}"
+    options += " --unordered-pipelines" * args.unordered_pipelines
     options += f" --replica-tuning grace_seconds={args.grace}"
     with (
         directory(binaries, args.dir) as root,

@@ -119,7 +119,7 @@ impl Budget {
     }
 
     fn allocated(&self) -> usize {
-        heap::in_use().max(self.buffered())
+        heap::counted_bytes().max(self.buffered())
     }
 
     /// The limit, with all connections' allowances.

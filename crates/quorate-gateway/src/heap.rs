@@ -1,14 +1,21 @@
-//! Measures the memory that the process has allocated, so that the budget misses nothing.
+//! Measures the memory that the process has allocated and that is resident, so that the budget misses nothing.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
 
 /// A thread reports once it has allocated or freed so much, so that threads seldom touch the total.
 const UNREPORTED: usize = 256 << 10;
 
+/// The resident memory past which a gateway's allocator should keep nothing that has been freed.
+pub const PURGE_MARK: u64 = 2 << 30;
+/// What is resident counts as in use, but for this much. Freed blocks can't be given back while they share a page
+/// with a live one. So the budget is used up at 3.5 GiB, even if little of that is allocated.
+const UNCOUNTED: usize = 1536 << 20;
+
 static TOTAL: AtomicIsize = AtomicIsize::new(0);
+static RESIDENT: AtomicUsize = AtomicUsize::new(0);
 
 /// What a thread has yet to add to the total.
 struct Unreported(Cell<isize>);
@@ -26,6 +33,16 @@ thread_local! {
 /// The bytes that are allocated.
 pub(crate) fn in_use() -> usize {
     TOTAL.load(Relaxed).max(0) as usize
+}
+
+/// Tells the gateway's budget how many bytes of the process are resident.
+pub fn report_resident(bytes: u64) {
+    RESIDENT.store(bytes as usize, Relaxed);
+}
+
+/// The bytes that count against the budget.
+pub(crate) fn counted_bytes() -> usize {
+    in_use().max(RESIDENT.load(Relaxed).saturating_sub(UNCOUNTED))
 }
 
 #[inline]

@@ -87,7 +87,7 @@ mod users;
 mod window;
 
 pub use args::{Args, Listen};
-pub use heap::Metered;
+pub use heap::{Metered, PURGE_MARK, report_resident};
 pub use server::run;
 
 /// For fuzzing. Parses any bytes, whole and in pieces, and interprets the commands in them.

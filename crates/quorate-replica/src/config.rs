@@ -7,12 +7,13 @@ use anyhow::{Context, ensure};
 use quorate_member::{acceptor, pass};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::formats::pass::MAX_ASKED;
+use quorate_protocol::limits::Limits;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::MAX_FRAME;
 use quorate_protocol::wire::MAX_PAGE_RECORDS;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::memory;
+use crate::memory::{self, Shares};
 
 /// A replica takes in writes until twice this waits, and one commit may have them all.
 const MAX_STAGED_BYTES: usize = quorate_store::MAX_COMMIT_BYTES / 2 - 2 * MAX_FRAME;
@@ -71,7 +72,7 @@ pub struct Tuning {
     pub max_staged_bytes: usize,
     /// The memory for small values that were lately read.
     pub value_cache_bytes: usize,
-    /// The memory that it may use, which limits its keys. Zero stands for all that the machine or its cgroup has.
+    /// The memory that it may use, which limits its keys and its budgets. Zero stands for all that the machine or its cgroup has.
     pub memory_bytes: u64,
     /// How fast the store checks its own files. Zero turns that off.
     pub scrub_bytes_per_second: u64,
@@ -105,6 +106,7 @@ impl Config {
     }
 
     pub(crate) fn store_options(&self, key: &PublicKey) -> quorate_store::Options {
+        let shares = self.tuning.shares();
         let scrub_bytes_per_second = self.tuning.scrub_bytes_per_second;
         let owner = key.0.first_chunk().map(|start| u32::from_be_bytes(*start));
         // Each member may hold another open proposal of the largest value, and each is written twice. New
@@ -115,10 +117,16 @@ impl Config {
             essential_bytes,
             slack_percent: self.tuning.log_slack_percent,
             least_slack_bytes: if self.tuning.log_slack_percent > 0 { 128 << 20 } else { 0 },
-            index_headroom_bytes: 48 << 20,
+            index_headroom_bytes: shares.scale(48 << 20),
+            loading_bytes: shares.scale(1536 << 20),
             owner,
             ..Default::default()
         }
+    }
+
+    pub(crate) fn network_limits(&self) -> quorate_net::Limits {
+        let full = quorate_net::Limits::default();
+        quorate_net::Limits { max_buffered: self.tuning.shares().scale(full.max_buffered), ..full }
     }
 
     pub(crate) fn check(&self) -> anyhow::Result<()> {
@@ -159,6 +167,21 @@ fn resolve(path: &Path) -> PathBuf {
 }
 
 impl Tuning {
+    /// The bytes of memory that the replica may use.
+    pub fn memory(&self) -> u64 {
+        Some(self.memory_bytes).filter(|it| *it > 0).or_else(memory::available).unwrap_or(1 << 48)
+    }
+
+    /// The resident bytes past which its allocator should keep no freed memory.
+    pub fn purge_mark(&self) -> u64 {
+        let memory = self.memory().max(memory::LEAST);
+        memory - (memory / 3).min(1 << 30)
+    }
+
+    fn shares(&self) -> Shares {
+        Shares::of(self.memory(), self.value_cache_bytes as u64)
+    }
+
     fn is_default(&self) -> bool {
         *self == Self::default()
     }
@@ -185,27 +208,33 @@ impl Default for Tuning {
 
 impl From<Tuning> for quorate_member::Tuning {
     fn from(tuning: Tuning) -> Self {
-        let memory = Some(tuning.memory_bytes).filter(|it| *it > 0).or_else(memory::available);
+        let (shares, Self { passes, limits, .. }) = (tuning.shares(), Self::default());
+        let (scale, acceptor) = (|full| shares.scale(full), passes.acceptor);
         Self {
             commit_interval: tuning.commit_interval_us,
             page_records: tuning.page_records,
             passes: pass::Settings {
                 acceptor: acceptor::Settings {
                     memory: tuning.proposal_memory_us,
-                    ..Default::default()
+                    batch_bytes: scale(acceptor.batch_bytes),
+                    headers: scale(acceptor.headers),
+                    deferred_bytes: scale(acceptor.deferred_bytes),
+                    ..acceptor
                 },
                 period: tuning.pull_interval_us,
                 page: tuning.page_records.div_ceil(4).min(MAX_ASKED),
                 repair_percent: tuning.repair_percent,
                 grace: tuning.grace_seconds * SECOND,
-                ..Default::default()
+                tallied_writes: scale(passes.tallied_writes),
+                unlanded_bytes: scale(passes.unlanded_bytes),
+                ..passes
             },
-            max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
-            value_cache_bytes: tuning.value_cache_bytes,
+            max_staged_bytes: scale(tuning.max_staged_bytes.min(MAX_STAGED_BYTES)),
+            value_cache_bytes: shares.cache as usize,
+            limits: Limits { turn_record_bytes: scale(limits.turn_record_bytes), ..limits },
             stopwatch: || quorate_protocol::time::Now::read().steady,
             thread_times,
-            max_keys: memory.map(|it| memory::max_keys(it, tuning.value_cache_bytes as u64)),
-            ..Self::default()
+            max_keys: Some(shares.max_keys),
         }
     }
 }

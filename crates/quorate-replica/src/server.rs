@@ -25,7 +25,7 @@ use crate::health::Health;
 use crate::log::ChangeLog;
 use crate::marker::MarkerFile;
 use crate::open::open_store;
-use crate::{Config, Replica, origin};
+use crate::{Config, Replica, memory, origin};
 
 /// The server gives up after this many runs in a row that met damage within `SHORT_RUN`.
 const MAX_SHORT_RUNS: u32 = 8;
@@ -65,7 +65,8 @@ pub(crate) fn serve_as<M: Machine>(
     stop: &AtomicBool,
     mut wrap: impl FnMut(Replica) -> M,
 ) -> anyhow::Result<()> {
-    let mut endpoint = Endpoint::new(&key).context("can't set up networking")?;
+    let mut endpoint =
+        Endpoint::with_limits(&key, config.network_limits()).context("can't set up networking")?;
     let listening = endpoint.listen(config.listen);
     let address = listening.with_context(|| format!("can't listen on {}", config.listen))?;
     let health = Arc::new(Health::new());
@@ -82,6 +83,12 @@ pub(crate) fn serve_as<M: Machine>(
             %error,
             "key_file is not writable, so this server can't erase its key when it is retired; \
              until you do, it will count toward its group's f"
+        );
+    }
+    if config.tuning.memory() < memory::LEAST {
+        warn!(
+            needs = memory::LEAST,
+            "this server has too little memory, and may use more under load"
         );
     }
     info!(%address, key = %key.public(), version = env!("CARGO_PKG_VERSION"), "starting");

@@ -59,6 +59,8 @@ pub struct Options {
     pub least_slack_bytes: u64,
     /// How much memory the index may take beyond 52 B a key. It spares a small index most of its resizes.
     pub index_headroom_bytes: usize,
+    /// How much memory an open may take beside the index. With less, it loads on fewer threads.
+    pub loading_bytes: usize,
     /// Tells this server from others. A new store's identity starts with it, so that the store knows
     /// its own files when another's are mixed in. It is never a reason to refuse a store.
     pub owner: Option<u32>,
@@ -73,6 +75,7 @@ impl Default for Options {
             slack_percent: 60,
             least_slack_bytes: 0,
             index_headroom_bytes: 0,
+            loading_bytes: usize::MAX,
             owner: None,
         }
     }

@@ -132,7 +132,11 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
         Command::Keygen(args) => args.run(global.json)?,
         Command::Format => quorate_replica::format(&replica()?)?,
         Command::MarkRestored => quorate_replica::mark_restored(&replica()?)?,
-        Command::Serve => quorate_replica::serve(&replica()?)?,
+        Command::Serve => {
+            let config = replica()?;
+            crate::heap::purge_above(config.tuning.purge_mark());
+            quorate_replica::serve(&config)?
+        }
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "quorate", &mut script);

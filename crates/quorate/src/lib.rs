@@ -26,4 +26,4 @@ mod status;
 mod times;
 
 pub use core_dumps::disable_core_dumps;
-pub use heap::{Allocator, keep_freed_memory};
+pub use heap::{Allocator, keep_freed_memory, purge_above};

@@ -42,9 +42,11 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Notices what has expired.
+    /// Notices what has expired, or has left the store.
     pub(crate) fn review_kept_bytes(&mut self) {
         let namespaces = Vec::from_iter(self.serving.kept.each.keys().copied());
         namespaces.into_iter().for_each(|namespace| self.measure(namespace));
+        let stored = || self.store.usages().iter().map(|(_, usage)| usage.bytes).sum();
+        self.serving.value_cache.fit(stored);
     }
 }

@@ -15,6 +15,8 @@ use quorate_protocol::record::Fingerprint;
 
 /// A longer value costs more to hash and send than to read from the store.
 const LONGEST_VALUE: usize = 2048;
+/// A ring of this many bytes is not worth freeing.
+const SMALL: usize = 4 << 20;
 const CACHE_LINE: usize = 64;
 /// About how many cache lines an entry has.
 const PREFETCHED_LINES: usize = 7;
@@ -40,6 +42,13 @@ impl ValueCache {
     pub(crate) fn new(bytes: usize) -> Self {
         let capacity = bytes - bytes / 16;
         Self { buckets: Vec::new(), ring: Vec::new(), capacity, end: 2 * capacity as u64 }
+    }
+
+    /// Frees its memory if most of its entries must be of values that have since been replaced or dropped.
+    pub(crate) fn fit(&mut self, stored_bytes: impl FnOnce() -> u64) {
+        if self.ring.len() > SMALL && (self.ring.len() - SMALL) as u64 / 2 > stored_bytes() {
+            (self.buckets, self.ring) = Default::default();
+        }
     }
 
     /// A fingerprint's bucket and tag. Whoever picks fingerprints that share them causes only misses.
@@ -137,6 +146,17 @@ mod tests {
             cache.insert(&fingerprint, &write);
         }
         found.is_some()
+    }
+
+    #[test]
+    fn it_frees_its_memory_once_the_store_has_shrunk() {
+        let mut cache = ValueCache::new(16 << 20);
+        (0..30_000).for_each(|number| _ = read(&mut cache, number));
+        cache.fit(|| 8 << 20);
+        assert!(read(&mut cache, 7));
+        cache.fit(|| 1000);
+        assert_eq!(cache.ring.capacity() + cache.buckets.capacity(), 0);
+        assert!(!read(&mut cache, 7) && read(&mut cache, 7));
     }
 
     #[test]

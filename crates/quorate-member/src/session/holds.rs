@@ -18,8 +18,8 @@ use quorate_protocol::wire::{LONGEST_HOLD, Refusal, Reply, Request, RequestId};
 const REST: Micros = 9;
 /// A namespace has no hold while this many of its credentials rest.
 const MAX_RESTING: usize = 3;
-/// A write that would pass this many bytes, over all namespaces, ends the largest hold.
-const MAX_BYTES: usize = 64 << 20;
+/// A write ends the largest hold if all holds would then have one part in this many of what may wait for the disk.
+const STAGED_SHARE: usize = 2;
 
 struct Hold {
     session: SessionId,
@@ -85,7 +85,7 @@ impl<S: Storage> Replica<S> {
         let Some(hold) = active.get_mut(&namespace) else { return Some(request) };
         let sizes = batch.writes.iter().map(|it| size_of_val(it) + it.1.ciphertext.len());
         let bytes = size_of::<Request>() + sizes.sum::<usize>();
-        if all_bytes + bytes > MAX_BYTES {
+        if all_bytes + bytes > self.tuning.max_staged_bytes / STAGED_SHARE {
             let largest = active.values_mut().max_by_key(|hold| hold.bytes);
             largest.expect("this namespace has one").until = self.now.steady;
             self.end_holds();

@@ -91,6 +91,18 @@ fn no_setting_lets_a_commit_outgrow_the_store() {
 }
 
 #[test]
+fn the_largest_budgets_and_a_full_index_fit_a_small_memory() {
+    for memory_bytes in [512 << 20, 1 << 30, 4 << 30] {
+        let it = quorate_member::Tuning::from(Tuning { memory_bytes, ..Tuning::default() });
+        let kept = it.passes.acceptor.batch_bytes + it.passes.acceptor.deferred_bytes;
+        // Shared budgets may reach twice their limits, and a commit is encoded beside its writes.
+        let budgets = 4 * it.max_staged_bytes + 2 * it.limits.turn_record_bytes + 4 * kept;
+        let index = it.max_keys.unwrap() / 16 * 17 * 52;
+        assert!(index + (budgets + it.value_cache_bytes) as u64 <= memory_bytes);
+    }
+}
+
+#[test]
 fn strangers_and_malformed_frames_harm_nothing() {
     let cluster = Cluster::voting();
     let server = &cluster.servers[0];

@@ -106,7 +106,7 @@ pub struct Writer {
 }
 
 pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<State>, Writer)> {
-    let (mut state, retired) = recovery::recover(directory)?;
+    let (mut state, retired) = recovery::recover(directory, options.loading_bytes)?;
     state.index.set_headroom(options.index_headroom_bytes);
     let state = Arc::new(state);
     let appender = Appender::new(state.clone(), retired, options)?.into();

@@ -30,6 +30,7 @@ use crate::name::{DRAFT, Name, spares};
 use crate::undo;
 
 /// Each loading thread holds one segment's summary in three forms, of up to 16 MB each, or rarely its frames.
+const THREAD_BYTES: usize = 48 << 20;
 /// Beyond a few, a store gets a thread for so many keys, whose index takes ten times that.
 const FEW_THREADS: usize = 6;
 const KEYS_PER_THREAD: usize = 10_000_000;
@@ -37,7 +38,7 @@ const KEYS_PER_THREAD: usize = 10_000_000;
 const THREADS_PER_CORE: usize = 2;
 
 /// Also returns the retired segments whose files are still there.
-pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
+pub fn recover(directory: &Arc<Directory>, memory: usize) -> io::Result<(State, Vec<Name>)> {
     for leftover in spares().chain([DRAFT.into()]) {
         _ = directory.files.remove(&leftover);
     }
@@ -107,7 +108,8 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         Ok(())
     };
     let cores = thread::available_parallelism()?.get();
-    let most = FEW_THREADS.max(ledger.keys as usize / KEYS_PER_THREAD);
+    let most =
+        FEW_THREADS.max(ledger.keys as usize / KEYS_PER_THREAD).min(memory / THREAD_BYTES).max(1);
     let threads = (cores * THREADS_PER_CORE).min(most).min(order.len());
     thread::scope(|scope| {
         let loaders: Vec<_> = (0..threads).map(|_| scope.spawn(load)).collect();

@@ -38,8 +38,11 @@ fn key(number: u64) -> Key {
 
 /// The space of the segments' frames is left as holes in their files.
 fn write(dir: &str, keys: u64, overwrites: u64) {
-    let (state, _) =
-        recovery::recover(&Arc::new(Directory::open(dir.as_ref(), None, false).unwrap())).unwrap();
+    let (state, _) = recovery::recover(
+        &Arc::new(Directory::open(dir.as_ref(), None, false).unwrap()),
+        usize::MAX,
+    )
+    .unwrap();
     let state = Arc::new(state);
     let mut appender = Appender::new(state.clone(), Vec::new(), &Options::default()).unwrap();
     let (signer, signature) = (PublicKey([0; 32]), Signature([0; 64]));

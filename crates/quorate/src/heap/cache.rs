@@ -8,8 +8,9 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::{self, null_mut};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use libmimalloc_sys::{mi_free, mi_malloc};
+use libmimalloc_sys::{mi_collect, mi_free, mi_malloc};
 use mimalloc::MiMalloc;
 use quorate_protocol::prefetch::prefetch;
 
@@ -63,6 +64,13 @@ impl Stack {
         Some(block)
     }
 
+    /// Frees its blocks, and leaves it this much room.
+    fn empty(&self, room: usize) {
+        self.room.set(room);
+        // SAFETY: Each came from mimalloc, and is free.
+        std::iter::from_fn(|| self.pop()).for_each(|block| unsafe { mi_free(block.cast()) });
+    }
+
     /// # Safety
     ///
     /// `block` must be of its class, and free.
@@ -78,21 +86,36 @@ struct Release;
 
 impl Drop for Release {
     fn drop(&mut self) {
-        STACKS.with(|stacks| {
-            for stack in stacks {
-                stack.room.set(0);
-                // SAFETY: Each came from mimalloc, and is free.
-                std::iter::from_fn(|| stack.pop())
-                    .for_each(|block| unsafe { mi_free(block.cast()) });
-            }
-        });
+        STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.empty(0)));
     }
+}
+
+/// Counts the calls of [`ask_threads_to_tidy`].
+static ROUND: AtomicU32 = AtomicU32::new(0);
+
+/// Has each thread, when it next frees a block, give up its cached blocks and its empty pages. No other thread can.
+pub(super) fn ask_threads_to_tidy() {
+    ROUND.fetch_add(1, Relaxed);
+}
+
+#[cold]
+fn tidy() {
+    TIDIED.set(ROUND.load(Relaxed));
+    STACKS.with(|stacks| {
+        for stack in stacks.iter().filter(|stack| !stack.top.get().is_null()) {
+            stack.empty(CLASS_BYTES);
+        }
+    });
+    // SAFETY: It releases only free pages.
+    unsafe { mi_collect(true) }
 }
 
 thread_local! {
     static STACKS: [Stack; CLASSES] =
         const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
     static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
+    /// The [`ROUND`] that the thread has last answered.
+    static TIDIED: Cell<u32> = const { Cell::new(0) };
     static RELEASE: Release = const { Release };
 }
 
@@ -134,6 +157,9 @@ unsafe impl GlobalAlloc for Allocator {
         };
         if Class::of(layout).and_then(is_kept).is_none() {
             unsafe { MiMalloc.dealloc(block, layout) }
+        }
+        if TIDIED.get() != ROUND.load(Relaxed) {
+            tidy();
         }
     }
 
