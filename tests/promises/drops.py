@@ -155,8 +155,11 @@ def level_off(cluster: Cluster, grace: int, rate: int) -> list[str]:
 
     took = wait_until_dropped(cluster)
     print(f"{took:.0f} s later: {measure(cluster)}")
-    took = wait_until("disk and memory are given back", has_shrunk)
-    print(f"{took:.0f} s after that: {measure(cluster)}")
+    try:
+        took = wait_until("disk and memory are given back", has_shrunk)
+    finally:
+        print(f"at last: {measure(cluster)}")
+    print(f"they were given back {took:.0f} s after the drops")
     return dead
 
 

@@ -55,7 +55,7 @@ pub struct Options {
     /// How much more garbage the log may keep while the disk has three times that free, in percent of its records'
     /// sizes. It saves compaction's work, and slows a restart: see journal/store-under-puts.md.
     pub slack_percent: u32,
-    /// It may keep this much in any case, on the same terms. A small store that is written fast then moves almost nothing.
+    /// It may keep this much in any case, on the same terms, while it is written fast. A small store then moves almost nothing.
     pub least_slack_bytes: u64,
     /// How much memory the index may take beyond 52 B a key. It spares a small index most of its resizes.
     pub index_headroom_bytes: usize,

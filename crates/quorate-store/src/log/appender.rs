@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use quorate_protocol::storage::{Commit, Storage};
 use rustix::io::Errno;
@@ -149,7 +150,7 @@ impl Appender {
             allocated: active.length(),
             checkpoint_bytes: notes + marks,
             segment_bytes: 0,
-            slack: Slack { percent: options.slack_percent, least_bytes: options.least_slack_bytes },
+            slack: Slack::new(options.slack_percent, options.least_slack_bytes, Instant::now()),
             was_due: false,
             min_limit: options.min_segment_bytes,
             with_headroom: options.essential_bytes.min(capacity / HEADROOM_SHARE),
@@ -374,6 +375,7 @@ impl Appender {
         let bytes = appended?;
         self.orders.note(&commit.updates);
         self.commit_bytes = (self.commit_bytes * 7 + bytes) / 8;
+        self.slack.note_commit(bytes, Instant::now());
         self.publish(false);
         Ok(())
     }

@@ -4,6 +4,8 @@
 //! The closer it comes to that, the less compaction has to move. So on a disk with space to spare, it may
 //! take some *slack* besides, which it gives back as the disk fills.
 
+use std::time::{Duration, Instant};
+
 use quorate_protocol::formats::ballot::Form;
 
 use super::state::State;
@@ -22,6 +24,9 @@ const SMALL_STORE_SEGMENTS: usize = 32;
 const LONGEST_BURST: usize = MOST_SPARES - 1;
 /// How many bytes must stay free for each byte of slack.
 const FREE_PER_SLACK: u64 = 3;
+/// The least slack is at most this many times what has been committed in about this time.
+const SLACK_PER_RECENT: f64 = 4.0;
+const RECENT: Duration = Duration::from_secs(20);
 /// On a disk that is nearly full, a segment is worth moving if at most this much of its records is.
 pub const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
 
@@ -30,6 +35,27 @@ pub const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
 pub struct Slack {
     pub percent: u32,
     pub least_bytes: u64,
+    /// The bytes that had lately been committed at this time. Each counts for less as it ages.
+    recent: (Instant, f64),
+}
+
+impl Slack {
+    pub fn new(percent: u32, least_bytes: u64, now: Instant) -> Self {
+        Self { percent, least_bytes, recent: (now, least_bytes as f64 / SLACK_PER_RECENT) }
+    }
+
+    pub fn note_commit(&mut self, bytes: usize, now: Instant) {
+        self.recent = (now, self.recent_bytes(now) + bytes as f64);
+    }
+
+    fn recent_bytes(&self, now: Instant) -> f64 {
+        self.recent.1 * (-(now - self.recent.0).div_duration_f64(RECENT)).exp()
+    }
+
+    /// Only a store that is written fast gains by the least slack, so a quiet one gives it back.
+    fn least(&self, now: Instant) -> f64 {
+        (SLACK_PER_RECENT * self.recent_bytes(now)).min(self.least_bytes as f64)
+    }
 }
 
 /// How badly compaction is needed.
@@ -75,7 +101,7 @@ pub fn pressure(state: &State, slack: Slack, free: u64, was_due: bool) -> Pressu
     // An earlier release's segments should go soon after a rotation.
     let is_upgrading =
         segments.order.iter().any(|it| it.form() == Form::Record && it.live_size() > 0);
-    let wanted = (allowed * f64::from(slack.percent) / 100.0).max(slack.least_bytes as f64);
+    let wanted = (allowed * f64::from(slack.percent) / 100.0).max(slack.least(Instant::now()));
     let slack = if is_upgrading { 0.0 } else { wanted.min((free / FREE_PER_SLACK) as f64) };
     let count = segments.order.len();
     let burst = if was_due { used * burst(count) as f64 / count as f64 } else { 0.0 };
@@ -84,4 +110,18 @@ pub fn pressure(state: &State, slack: Slack, free: u64, was_due: bool) -> Pressu
         share if share + burst / allowed > DUE => Pressure::Due,
         _ => Pressure::None,
     }
+}
+
+#[test]
+fn a_store_keeps_its_least_slack_only_while_it_is_written_fast() {
+    let (start, least) = (Instant::now(), 128 << 20);
+    let (mut slack, mut seconds) = (Slack::new(60, least, start), 0..);
+    let mut after_two_minutes_of = |bytes_per_second| {
+        let times = seconds.by_ref().take(120).map(|it| start + Duration::from_secs(it));
+        let last = times.inspect(|now| slack.note_commit(bytes_per_second, *now)).last();
+        slack.least(last.unwrap()) as u64
+    };
+    assert_eq!(after_two_minutes_of(2 << 20), least);
+    assert!(after_two_minutes_of(1000) < 1 << 20);
+    assert_eq!(after_two_minutes_of(2 << 20), least);
 }

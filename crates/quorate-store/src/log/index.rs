@@ -99,6 +99,8 @@ pub struct Index {
     /// How many further keys the tables make room for in all. A small index then grows by half at a time, and not by
     /// a twentieth.
     headroom: usize,
+    /// The most keys that it has had before a removal. Under half of those it takes no headroom.
+    most_keys: AtomicU64,
 }
 
 type Writing<'a> = RwLockUpgradableReadGuard<'a, Vec<Table>>;
@@ -124,7 +126,7 @@ impl Index {
     pub fn new() -> Self {
         let hasher = SipHasher13::new_with_key(&rand::random());
         let tables = RwLock::new(vec![Table::default()]);
-        Self { hasher, tables, keys: AtomicU64::new(0), headroom: 0 }
+        Self { hasher, tables, keys: AtomicU64::new(0), headroom: 0, most_keys: AtomicU64::new(0) }
     }
 
     /// Lets it take up to this many `bytes` more.
@@ -135,7 +137,8 @@ impl Index {
 
     /// How many keys to make room for, in one of so many `tables` that has this many `keys`.
     fn room(&self, keys: usize, tables: usize) -> usize {
-        keys + (keys / 2).min(self.headroom / tables)
+        let has_shrunk = self.keys() < self.most_keys.load(Relaxed) / 2;
+        if has_shrunk { keys } else { keys + (keys / 2).min(self.headroom / tables) }
     }
 
     /// Readers go on with the old table while the new one is built.
@@ -249,7 +252,7 @@ impl Index {
         let table = route(hash, tables.len());
         let is_removed = tables[table].get(hash).is_some_and(|cell| cell.location == location)
             && tables.with_upgraded(|tables| tables[table].remove(hash, location));
-        self.keys.fetch_sub(is_removed.into(), Relaxed);
+        self.most_keys.fetch_max(self.keys.fetch_sub(is_removed.into(), Relaxed), Relaxed);
         if tables[table].is_sparse(self.room(tables[table].keys(), tables.len())) {
             self.resize(&mut tables, table);
         }
@@ -438,6 +441,20 @@ mod tests {
     #[test]
     fn headroom_stays_within_its_bytes_and_spares_most_resizes() {
         assert!(assert_grows_within(32 << 20) * 3 < assert_grows_within(0));
+    }
+
+    #[test]
+    fn an_index_that_has_lost_most_of_its_keys_keeps_no_headroom() {
+        let mut index = Index::new();
+        index.set_headroom(32 << 20);
+        let key =
+            |n: u64| Key { namespace: Namespace([1; 8]), id: Id(u128::from(n).to_le_bytes()) };
+        let added = Vec::from_iter((0..20_000).map(|n| (key(n), Location(n))));
+        index.set_all(&added, |it| &it.0, |it| (Fingerprint([0; 24]), it.1), |_, _| {});
+        for (key, location) in &added[..18_000] {
+            assert!(index.remove(key, *location));
+        }
+        assert!(index.bytes() <= 53 * 2000, "{}", index.bytes());
     }
 
     /// Returns about how often a table was resized.

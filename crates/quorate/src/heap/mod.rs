@@ -1,7 +1,7 @@
 //! The allocator, and when it gives freed memory back to the kernel.
 //!
 //! By default mimalloc does so every second, in pieces that break up huge pages, and a busy process then faults
-//! the same pages in again. So it keeps them, until it is idle or nears its limit. See journal/allocator.md.
+//! the same pages in again. So it keeps them, until it is quiet or nears its limit. See journal/allocator.md.
 
 mod cache;
 
@@ -28,15 +28,14 @@ const MINIMAL_PURGE_SIZE: mi_option_t = 44;
 /// A busy process gives back what is free this often.
 const BUSY_PERIOD: Duration = Duration::from_secs(60);
 const HUGE_PAGE_KIB: c_long = 2048;
-/// A process is idle if it has used no more than [`IDLE_CPU`] in this time.
-const IDLE_PERIOD: Duration = Duration::from_secs(2);
-const IDLE_CPU: Duration = Duration::from_millis(100);
-/// After so many such periods in a row it also gives back the free parts of huge pages, in pieces of this size.
-const LONG_IDLE: u64 = 5;
 const SLICE_KIB: c_long = 64;
+/// A process is quiet if it has used no more than [`QUIET_CPU`] in this time. Page faults then cost it little.
+const QUIET_PERIOD: Duration = Duration::from_secs(10);
+const QUIET_CPU: Duration = Duration::from_millis(2500);
 /// Resident memory is looked at before it can have reached the mark at this rate, in bytes a second.
 const FASTEST_GROWTH: f64 = 4e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Past the mark, threads tidy no more often than this.
 const TIDY_PERIOD: Duration = Duration::from_millis(200);
 
@@ -44,7 +43,7 @@ const TIDY_PERIOD: Duration = Duration::from_millis(200);
 static MARK: AtomicU64 = AtomicU64::new(quorate_gateway::PURGE_MARK);
 static KEEPER: OnceLock<Thread> = OnceLock::new();
 
-/// Has mimalloc keep freed memory while the process is busy, and give it back once it is idle or has grown large.
+/// Has mimalloc keep freed memory while the process is busy, and give it back once it is quiet or has grown large.
 /// Call it first in `main`.
 #[expect(unsafe_code, reason = "mimalloc has no safe interface to its options")]
 pub fn keep_freed_memory() {
@@ -69,55 +68,45 @@ pub fn purge_above(mark: u64) {
 fn keep() {
     // A process that runs out of descriptors must still be able to look.
     let statm = File::open("/proc/self/statm").ok();
-    let (mut period, mut idle_periods, mut tidied) =
-        ((Instant::now(), cpu_time()), 0, Instant::now());
     // SAFETY: It only reads an option.
     let has_huge_pages = unsafe { mi_option_get(ALLOW_THP) } != 0;
-    // A process inherits the setting, so the first round always sets it.
-    let mut was_frugal = None;
+    let (mut period, mut tidied) = ((Instant::now(), cpu_time()), Instant::now());
+    // A process inherits the kernel's setting for huge pages, so the first round always sets that.
+    let (mut is_quiet, mut was_frugal) = (false, None);
     loop {
         let resident = statm.as_ref().and_then(resident_bytes).unwrap_or(0);
         quorate_gateway::report_resident(resident);
         let room = MARK.load(Relaxed).saturating_sub(resident);
-        if period.0.elapsed() >= IDLE_PERIOD {
-            let (_, before) = std::mem::replace(&mut period, (Instant::now(), cpu_time()));
-            idle_periods = if period.1 - before <= IDLE_CPU { idle_periods + 1 } else { 0_u64 };
-            if idle_periods >= LONG_IDLE {
-                cache::ask_threads_to_tidy();
-            }
-            if idle_periods > 0 {
-                purge(idle_periods >= LONG_IDLE);
-            }
+        let (used, has_ended) = (cpu_time() - period.1, period.0.elapsed() >= QUIET_PERIOD);
+        is_quiet = (is_quiet || has_ended) && used <= QUIET_CPU;
+        if has_ended {
+            period = (Instant::now(), cpu_time());
         }
         // The kernel would otherwise fill the holes of a purge, to make huge pages of them again.
-        let is_frugal = room == 0 || idle_periods >= LONG_IDLE;
+        let is_frugal = is_quiet || room == 0;
         if has_huge_pages && was_frugal.replace(is_frugal) != Some(is_frugal) {
             _ = disable_transparent_huge_pages(is_frugal);
         }
-        if room == 0 {
+        if room == 0 || (is_quiet && has_ended) {
             if tidied.elapsed() >= TIDY_PERIOD {
                 tidied = Instant::now();
                 cache::ask_threads_to_tidy();
             }
-            purge(true);
+            purge();
         }
         let pause = Duration::from_secs_f64(room as f64 / FASTEST_GROWTH);
-        thread::park_timeout(
-            pause.min(IDLE_PERIOD.saturating_sub(period.0.elapsed())).max(SHORTEST_PAUSE),
-        );
+        thread::park_timeout(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
     }
 }
 
-/// Gives back every free huge page, and with `slices` the free parts of the others.
+/// Gives back all that is free, the free parts of huge pages included.
 #[expect(unsafe_code, reason = "mimalloc has no safe interface to its options")]
-fn purge(slices: bool) {
+fn purge() {
     // SAFETY: It releases only free pages, and any thread may call it. No other thread sets the option, which is one
     // word, and a purge is sound with either value.
     unsafe {
         let usual = mi_option_get(MINIMAL_PURGE_SIZE);
-        if slices {
-            mi_option_set(MINIMAL_PURGE_SIZE, SLICE_KIB);
-        }
+        mi_option_set(MINIMAL_PURGE_SIZE, SLICE_KIB);
         mi_collect(true);
         mi_option_set(MINIMAL_PURGE_SIZE, usual);
     }
