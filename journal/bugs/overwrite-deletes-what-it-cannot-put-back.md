@@ -20,5 +20,6 @@ Dead keys take room for a grace, so a restore can still fail for room. It has th
 **Another bug.** The random test of mending made `sweep_lists` fail as `Undeclared`. The sweep locked an owner for which an earlier transaction had left a spill, adopted that, and so declared its anchor twice. A sweep now adopts no spill.
 
 **Wrong guess.** That a restore's success shows that its lists fit. Five that were written together passed the quota through the overdraft, and the mutant escaped. The test now reads the usage.
+The bookmark also hid the mutant of the lock, so a second test stops a restore before it has one. That test first expected the restore to succeed afterwards, and failed in 2 of 20 runs: a command that is stopped while it connects fails that call, with nothing written. It now checks the point's files.
 
 **Tests.** `bulk/overwrites.rs`, `a_killed_restore_keeps_its_point_and_takes_it_again` and `a_shard_of_the_same_namespace_reads_only_the_parts_that_it_needs`. Their mutants are in `backups.toml`.

@@ -257,10 +257,16 @@ fn prune_beside_a_restore_that_has_said(word: &str) {
         backup.until(|| ranges().pop() > last);
         backup.until(|| points(&cluster).first().is_some_and(|it| it.1 > newest));
     }
-    kill_process(Pid::from_child(&restore.0), Signal::CONT).unwrap();
-    let said = Vec::from_iter(said);
-    assert!(restore.0.wait().unwrap().success(), "{said:?}");
-    assert_eq!(client.get("balance").wait().unwrap(), Some("good".into()));
+    assert!(old.iter().all(|path| path.exists()));
+    if word == "Waiting" && files(&here.join("b"), ".restoring").is_empty() {
+        // It may have been stopped while it connected, which fails its call.
+        drop(restore);
+    } else {
+        kill_process(Pid::from_child(&restore.0), Signal::CONT).unwrap();
+        let said = Vec::from_iter(said);
+        assert!(restore.0.wait().unwrap().success(), "{said:?}");
+        assert_eq!(client.get("balance").wait().unwrap(), Some("good".into()));
+    }
     backup.until(|| !old.iter().any(|path| path.exists()));
 }
 
