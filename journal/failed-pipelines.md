@@ -50,6 +50,8 @@ The caller then needs a new connection, and a close is the only way to make a st
 Each was served again in the second after the stall, and no counter was wrong. A pooled connection that has pipelined refuses one more write unless it first rests for 10 s, and under redis-py that refusal takes 750 ms.
 A program that never connects again, or a node-redis with no listener for errors, now ends where it used to get errors.
 
+A tester's load of pipelines up to 6,000 deep, under constant faults on four overloaded cores, pays more. In one run of each, 41,000 commands succeeded against 70,000 on 0.5.0, and 55,000 lost their connection against 14,000. That compares a test build with a release build, so it overstates the first gap. Neither had an anomaly.
+
 A new connection had forgotten how long calls take. With transactions of 800 ms it then served 41 payments of 130, where the old one served 41 of 81. So a connection's first call now sets that estimate, and one whose callers keep sending closes right behind the errors. That restored the 41 of 81.
 
 ## What is left
