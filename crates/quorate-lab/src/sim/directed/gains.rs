@@ -36,6 +36,7 @@ fn fill_during_a_drain(world: &mut World) {
     world.change(&[], 4, "change: grow");
     let leaving = Vec::from_iter(world.group(1).into_iter().map(|it| NodeId(it as u32)));
     world.revise(&leaving, 0, "change: drain");
+    world.pause();
     world.demand("the copies end", |world| ALL.iter().all(|it| world.has_copied(*it)));
     world.fill(ALL);
     world.put_in(1);
@@ -83,6 +84,7 @@ fn a_new_group_copies_nothing_into_its_reserve() {
         world.plan.holds_passes = false;
         world.kill(ALL);
         world.revise(&[], 4, "change: grow");
+        world.pause();
         world.demand("the copies end", |world| NEWCOMERS.iter().all(|it| world.has_copied(*it)));
         world.fill(NEWCOMERS);
         // The last slots are the ones that move.
