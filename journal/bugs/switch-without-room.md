@@ -34,5 +34,5 @@ One more round of status requests in a change. A switch that was drafted offline
 ## What is left
 
 - A switch that was signed offline and no longer fits can't be abandoned, since [a rival map could fork the cluster](abandon-publishes-a-switch.md). It is not delivered, and the old group serves until there is room. A `known_issue_` test shows it.
-- `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots. The keys that move then wait until the operator adds room.
+- `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots. The keys that move then wait until the operator adds room. That has such a test too.
 - What is written between the last report and the switch must fit in the reserve, or in the index's overdraft.

@@ -20,4 +20,4 @@
 
 **Cost.** One more round of status requests when an address changes. To sign the addresses of more than f members before they move takes `--assume-newest`.
 
-**What is left.** `status` and `audit` have no client thread, so they go on with a wrong cached map until another command or a gateway has replaced it.
+**What is left.** `status` and `audit` have no client thread, so they go on with a wrong cached map until another command or a gateway has replaced it. A `known_issue_` test in `old_maps` shows that.
