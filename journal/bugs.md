@@ -8,7 +8,7 @@ Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug th
 | | Bug | Tried so far |
 |---|---|---|
 | Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses. With the recipes, Celery still drops one whose record a full namespace refuses, and Dramatiq a next step or a callback | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
-| Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
+| Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close, and node-redis by default sends what it had yet to write. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
 | Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
 | Closing a namespace | Once an outdated copy of the owner's file has reopened, `share` or `revoke` with the latest copy takes that rotation for the whole history. A lost member that is down when an offline salvage is delivered is not held | [reopen-trusts-a-partial-record](bugs/reopen-trusts-a-partial-record.md), [salvage-leaves-a-namespace-open](bugs/salvage-leaves-a-namespace-open.md) |
 | A repeated data key | If clocks were fast only after a restore's copies were made, and the owner's record is lost, a later rotation repeats an erased key if it begins in the very second of that one's number. **It has no test, and so no line in the README** | [reopening-repeats-a-data-key](bugs/reopening-repeats-a-data-key.md) |
@@ -36,7 +36,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | One stalled namespace | A newcomer adopts a set only once every namespace has merged. The commonest stall is [a revoked writer's write on one voter](stalled-seeds.md#the-commonest-in-the-product-a-write-that-is-neither-copied-nor-passed) | Let only that namespace wait. Its old owners must then keep its keys, which needs a model |
 | Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |
 
-## Older stalls, and limits that don't hold
+## Other stalls, and limits that don't hold
 
 | | Bug | Tried so far |
 |---|---|---|
@@ -65,7 +65,9 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
 | Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
-| Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting | [switch-without-room](bugs/switch-without-room.md) |
+| Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting. `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots | [switch-without-room](bugs/switch-without-room.md) |
+| Wrong addresses | `status` and `audit` have no client thread, so they never replace a cached map | [wrong-addresses-strand-clients](bugs/wrong-addresses-strand-clients.md) |
+| Small servers | The limits on credentials, revocations, open writes and waiting prepares don't shrink with a server's memory, so namespaces that fill them can take a small one past `memory_bytes`. This comes from reading. **It has no test, and so no line in the README** | [memory-bounds](memory-bounds.md) |
 | Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Restores in little room | The pages of a deleted list leave records for a grace, and the restored ones have other names | [overwriting-in-little-room](overwriting-in-little-room.md) |
@@ -108,7 +110,7 @@ These break no promise. The manual states each, and the journal argues that no f
 ## Leads that nobody has tried
 
 - The CPU that a liar's standings cost.
-- [Three gaps](closing-a-namespace.md#what-is-left) in closing a namespace, all from reading: an offline salvage, a repeated data key, and hand-made charters.
+- [A gap](closing-a-namespace.md#what-is-left) in closing a namespace, from reading: hand-made charters.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
 - Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.

@@ -8,7 +8,7 @@ import os
 import random
 import time
 
-from harness import CONTROL, Gateway, Lab, Process, verdict, wait_until
+from harness import CONTROL, Gateway, Lab, Process, need, verdict, wait_until
 from harness.crowd import Crowd
 
 
@@ -32,5 +32,6 @@ crowd = Crowd(
 time.sleep(5)
 before = added()
 rate, skipped = crowd.wait().served() * 100 // 65, backup.log().count("Skipped a restore point")
+need(backup.child.poll() is None, f"the backup has ended: {backup.log()}")
 detail = f"at {rate} writes a second, it added {added() - before} points and skipped {skipped}"
 verdict(added() - before < 3, detail)
