@@ -20,3 +20,11 @@
 **Its kind elsewhere.** The tester suspected that a liar could answer each fetch with one write, just before its claim ran out. That slow a liar soon has its window cut to one request, and loses the keys. But one that stays just within the follower's patience claimed the rest again each time, if it had the lowest number. That is up to 13 s for the 128 keys of one claim. A peer that leaves keys is now asked last in that turn. `a_peer_that_gives_one_write_at_a_time_leaves_the_rest_to_others` showed it, with scripted peers. It was not tried on real processes.
 
 **The cost.** Receipts now come on top of `repair_percent`. A liar still gets an equal part of the share until its ration is spent, and turns that nobody else is waiting for.
+
+**On the real programs, the fix is not yet shown.** The machine's load was over 100, and a newcomer rests while cores are short. So the tester's script missed its 30 s in all six runs, with 126,000 to 266,000 keys, and in three of four runs without the liar too.
+With 100,000 keys, single runs took 29 s beside the pulls and 18 s beside the long listings, against over 40 s and 32 s before. Without the liar they took 16 s, and 21 s before.
+
+**What is left.** The mock now sends each member about 500 refused requests of 128 KB a second. Reading those took about a fifth of a core, and no pace or ration covers a request that is refused.
+
+**The main job.** `wallet-light` at 2,000 calls a second beside three `mixed` liars, in debug builds on busy cores, took the honest servers 369, 412 and 396 µs a call with this and the other fixes for liars, and 408, 399 and 413 µs without. The two builds also differed by other commits.
+1,500 new seeds from 953000000 passed.
