@@ -15,3 +15,10 @@ To halt at every failed read was simpler. But one caller's oversized `LRANGE` wo
 
 **Cost.** A caller that has pipelined, and writes a key after its read has failed, gets one refusal and a new connection. ioredis would hide that refusal, so its connection is closed once it is idle.
 With `--unordered-pipelines` no connection is retired, so the fence ends once the error has been sent and the input is empty.
+
+## What a second tester found
+
+A read that passed a limit inside `MULTI` or a script counted as that command's own fault, and its `LTRIM` ran. Every failure of a step that only reads now holds its keys, and a lone script that has called no write halts its pipeline. A script that has written does not, since a queue must still be able to shrink a hash that has refused a job.
+The test is `no_delete_follows_a_transaction_or_a_script_whose_read_has_passed_a_limit`.
+
+A pooled connection also refused a write of the key 20 s after a stall, and would have hours later. Such a connection is now closed once it has been idle for 10 s, if its library looks for a close before it sends. A shared connection of node-redis still refuses one write.

@@ -12,9 +12,11 @@ A SIGHUP within about 10 ms of SIGUSR2 ended the process in 15 of 42 tries. Afte
 
 ## Fixes
 
-SIGHUP and SIGUSR2 are blocked across `exec`, and unblocked once they have handlers, so neither is lost.
+SIGHUP and SIGUSR2 are ignored across `exec`. The new run reads its files only once it has handlers, so it misses nothing.
+I first blocked them, so that none was lost. A second tester went back to 0.5.0 in place, which never unblocks them, and a removed user then kept writing.
 
 Every file is now read on a thread of its own, as the credential already was. The users, the TLS files and the client's files each follow the signal by themselves. A first idea was to read them in turn, with a timeout. That needs one more timer, and its abandoned reader would take what is next written to the pipe.
+The same tester found that a read which still blocked kept later signals from the file, even once that was a plain one. Each signal now begins a read, and the earlier ones go on.
 
 ## Tests
 

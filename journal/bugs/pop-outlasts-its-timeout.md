@@ -13,14 +13,15 @@ The longest waiter is served first, so among idle workers each job went to the o
 
 ## Fix
 
-The timeout counts from the pop's turn on its connection. The lookout times its own read of each key, and passes over a waiter that has less than six such reads' time left. The element goes to the next in line, or to that worker's next pop. A waiter that has let others go first takes its first try equally early.
+The timeout counts from the pop's turn on its connection. The lookout times its own read of each key, and puts a waiter that has less than six such reads' time left at the end of the line. A waiter that has let others go first takes its first try equally early.
 
-A try that a fault slows can still outlast the timeout, so the manual now asks for a library's timeout above the pop's and the gateway's together.
+My first fix never woke such a waiter. A second tester showed that a lone `BLPOP reply 1` at a round trip of 100 ms then answered null, although its element had come after 0.46 s.
+So a lone waiter's try, or one that a fault slows, can still outlast the timeout, so the manual now asks for a library's timeout above the pop's and the gateway's together.
 
 ## Test
 
-`an_element_goes_to_no_waiter_whose_timeout_would_pass_before_its_reply` in crates/quorate-gateway/src/tests/blocking.rs, with the mutant `late-waiter-takes-the-element`.
+`an_element_goes_last_to_a_waiter_whose_timeout_may_pass_before_its_reply` in crates/quorate-gateway/src/tests/blocking.rs, with the mutant `late-waiter-takes-the-element`.
 
 ## Cost
 
-An element that comes in the last six round trips of a lone worker's wait is taken by its next pop, and so is that much later.
+The longest waiter is no longer always the first to be served.

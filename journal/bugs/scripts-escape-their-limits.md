@@ -23,6 +23,8 @@ A new source of over 2 KiB with over 256 jumps is now compiled on one of two oth
 | Compile at the first run, on a worker | `SCRIPT LOAD` and `MULTI` must report a syntax error at once |
 | A lower limit on jumps | It refuses scripts that work today |
 
+A second tester had 400 connections send one such script, and each compiled it, for 3.3 s in all. A compile now looks in the cache again when its turn comes.
+
 The test is `scripts_that_are_slow_to_compile_are_compiled_on_threads_of_their_own`. It compares the CPU time of the gateway's lasting threads with the process's.
 
 ## What the manual now says

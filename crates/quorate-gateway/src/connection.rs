@@ -292,10 +292,14 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         Poll::Pending
     }
 
-    /// Whether its peer should get a new connection. A library that hides refusals does so after a failed read too.
+    /// Whether its peer should get a new connection. So it should after a failed read, if its library would hide the
+    /// refusal of a later write, or will find the close before it sends one.
     fn is_worn(&self) -> bool {
         let lanes = &self.pipeline.lanes;
-        lanes.is_retired() || self.session.library == Library::Silent && lanes.has_unread_keys()
+        let library = self.session.library;
+        lanes.is_retired()
+            || (library == Library::Silent || library.looks_before_sending())
+                && lanes.has_unread_keys()
     }
 
     fn poll_retirement(&mut self, cx: &mut Context, now: Instant, has_input: bool) -> Verdict {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use quorate_client::ClientConfig;
 use quorate_client::keys::Access;
 use quorate_protocol::map::MapError;
@@ -19,6 +21,8 @@ use crate::security::Tls;
 use crate::users::{Users, UsersFile};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How many threads may wait for one file.
+const MOST_READS: usize = 64;
 
 /// Reads a client's configuration, with the gateway's default timeout.
 pub(crate) fn load_config(path: &Path) -> anyhow::Result<ClientConfig> {
@@ -71,23 +75,22 @@ impl Files<'_> {
         tokio::join!(self.reload_users(users), self.reload_tls(tls), self.reload_client(client));
     }
 
-    async fn reload_users(&self, mut hangups: Signal) {
-        let (users, connections) = self.users;
-        while let (Some(()), Some((file, is_guarded))) =
-            (hangups.recv().await, self.users_file.clone())
-        {
-            let subject = file.subject();
-            let ended = aside(move || file.read(is_guarded)).await.map(|new| users.replace(new));
-            logged(
-                subject,
-                ended.map(|ids| ids.into_iter().for_each(|id| _ = connections.kill(id))),
-            );
-        }
+    async fn reload_users(&self, hangups: Signal) {
+        let (Some((file, is_guarded)), (users, connections)) = (&self.users_file, self.users)
+        else {
+            return;
+        };
+        let reader = || {
+            let (file, is_guarded) = (file.clone(), *is_guarded);
+            move || file.read(is_guarded)
+        };
+        let take = |new| users.replace(new).into_iter().for_each(|id| _ = connections.kill(id));
+        follow(hangups, file.subject(), reader, take).await;
     }
 
-    async fn reload_tls(&self, mut hangups: Signal) {
-        while let (Some(()), Some(tls)) = (hangups.recv().await, self.tls) {
-            logged("TLS certificate", aside(tls.reader()).await.map(|new| tls.replace(new)));
+    async fn reload_tls(&self, hangups: Signal) {
+        if let Some(tls) = self.tls {
+            follow(hangups, "TLS certificate", || tls.reader(), |new| tls.replace(new)).await;
         }
     }
 
@@ -139,6 +142,31 @@ impl Files<'_> {
             }
             Ok(None) => tracing::info!("the credential has not changed"),
             Err(error) => logged("credential", Err(error)),
+        }
+    }
+}
+
+/// Reads a file at each signal. A read that still blocks goes on, since a pipe may give its contents to that one. It
+/// is void once a later one has been taken.
+async fn follow<T: Send + 'static, R: FnOnce() -> anyhow::Result<T> + Send + 'static>(
+    mut hangups: Signal,
+    what: &str,
+    reader: impl Fn() -> R,
+    take: impl Fn(T),
+) {
+    let (mut reads, mut begun, mut taken) = (FuturesUnordered::new(), 0, 0);
+    loop {
+        tokio::select! {
+            Some(()) = hangups.recv(), if reads.len() < MOST_READS => {
+                begun += 1;
+                let number = begun;
+                reads.push(aside(reader()).map(move |read| (number, read)));
+            }
+            Some((number, read)) = reads.next() => if number > taken {
+                taken = if read.is_ok() { number } else { taken };
+                logged(what, read.map(&take));
+            },
+            else => return,
         }
     }
 }

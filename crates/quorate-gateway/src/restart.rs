@@ -8,7 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
-use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signal::{SigHandler, Signal, signal};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
@@ -28,15 +28,15 @@ pub(crate) struct Handover {
     pub(crate) succession: Option<Succession>,
 }
 
-/// The signals that a gateway lives through. They would end a new program until that has its handlers, so they are
-/// blocked in between, and wait.
-fn survived() -> SigSet {
-    SigSet::from_iter([Signal::SIGHUP, Signal::SIGUSR2])
-}
-
-/// Call it once those have handlers, on the thread that began the program.
-pub(crate) fn unblock_signals() -> io::Result<()> {
-    Ok(survived().thread_unblock()?)
+/// These would end a new program until that has its handlers, and it reads its files only after that. A signal that was
+/// blocked would stay so in a release that does not unblock it.
+#[expect(unsafe_code, reason = "no library ignores a signal safely")]
+fn ignore_signals() -> io::Result<()> {
+    for survived in [Signal::SIGHUP, Signal::SIGUSR2] {
+        // SAFETY: it installs no handler, and the old one is not used.
+        unsafe { signal(survived, SigHandler::SigIgn) }?;
+    }
+    Ok(())
 }
 
 fn uptime() -> Duration {
@@ -72,9 +72,9 @@ impl Handover {
         let mut command = Command::new(words.next().unwrap_or_default());
         command.args(words).env(VARIABLE, self.since.as_micros().to_string());
         command.envs(self.succession.map(|it| (SUCCESSION, it.to_string())));
-        match survived().thread_block() {
+        match ignore_signals() {
             Ok(()) => command.stdin(self.socket).exec(),
-            Err(error) => error.into(),
+            Err(error) => error,
         }
     }
 }

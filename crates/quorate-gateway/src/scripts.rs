@@ -86,7 +86,7 @@ impl Scripts {
 
     /// Begins to compile the source in a request, if that is new and slow to compile, and its sender `is_allowed`.
     pub(crate) fn compile_aside(
-        &self,
+        self: &Arc<Self>,
         words: &[Bytes],
         is_allowed: impl FnOnce() -> bool,
     ) -> Compiler {
@@ -105,7 +105,11 @@ impl Scripts {
         };
         let is_slow =
             self.cache.with_source(source).is_none() && Script::is_slow_to_compile(source);
-        if is_slow && is_allowed() { Compiler::begin(source.clone()) } else { Compiler::Idle }
+        if is_slow && is_allowed() {
+            Compiler::begin(self.clone(), source.clone())
+        } else {
+            Compiler::Idle
+        }
     }
 
     /// One that `is_queued` in a transaction may be among those that its connection has `sent`.

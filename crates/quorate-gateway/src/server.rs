@@ -40,7 +40,7 @@ use crate::metrics::Metrics;
 use crate::order::{Arrivals, Door, Sender};
 use crate::probe::{Probe, Readings};
 use crate::reload::{Files, Hangups, load_config, read_access};
-use crate::restart::{Handover, unblock_signals};
+use crate::restart::Handover;
 use crate::security::{OwnUser, Security, Tls};
 use crate::threads::{self, Threads};
 use crate::window::InFlight;
@@ -69,7 +69,6 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
     // A file may be replaced just after it has been read, so this comes first.
     let hangups = threads.first().0.block_on(async { Hangups::listen() })?;
     let restarts = threads.first().0.block_on(async { signal(SignalKind::user_defined2()) })?;
-    unblock_signals()?;
     let security = Security::load(&args)?;
     let config = load_config(client_config)?;
     let descriptors =

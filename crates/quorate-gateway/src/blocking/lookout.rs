@@ -154,8 +154,8 @@ impl Line {
     /// Wakes the first waiters of a key. Their tries may run in any order, so it wakes together only those who can all
     /// have as many elements as they ask for.
     ///
-    /// It passes over those whose timeouts would end during their tries. Their libraries may have left by then, and the
-    /// elements would be lost.
+    /// Those whose timeouts may end during their tries go last. Their libraries may have left by then, and the elements
+    /// would be lost.
     fn ring(&mut self, found: Found, read_time: Duration) {
         (self.is_moving, self.try_time) = (false, ROUNDS * read_time);
         let (kind, mut left) = match found {
@@ -165,11 +165,11 @@ impl Line {
             _ => return,
         };
         let answered = Instant::now() + self.try_time;
-        let line = self.waiters.values().filter(|(bell, _)| {
-            kind.is_none_or(|it| {
-                it == bell.wait.kind && bell.ends.is_none_or(|ends| answered < ends)
-            })
-        });
+        let has_time = |bell: &Bell| bell.ends.is_none_or(|ends| answered < ends);
+        let all =
+            self.waiters.values().filter(|(bell, _)| kind.is_none_or(|it| it == bell.wait.kind));
+        let line =
+            all.clone().filter(|it| has_time(&it.0)).chain(all.filter(|it| !has_time(&it.0)));
         for (ahead, (bell, place)) in line.enumerate() {
             if ahead > 0 && bell.wait.count > left {
                 break;

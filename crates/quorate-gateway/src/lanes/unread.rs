@@ -9,6 +9,7 @@ use crate::limits::MAX_DEPTH;
 use crate::outcome::Outcome;
 use crate::steps::StepId;
 use crate::store::Store;
+use crate::users::NOPERM;
 
 pub(super) const UNREAD: &str = "an earlier read of this key in the pipeline has failed";
 
@@ -17,7 +18,7 @@ impl<S: Store> Lanes<S> {
     pub(super) fn note_read(&mut self, id: StepId, outcome: &Outcome) {
         let has_failed = match outcome {
             Ok(reply) => reply.is_past_limit(),
-            Err(failure) => failure.halts(),
+            Err(failure) => failure.halts() || !failure.cause.starts_with(NOPERM),
         };
         if has_failed && !self.steps[id].terms.may_write {
             for (key, _) in self.steps[id].keys() {

@@ -1,5 +1,6 @@
 //! Compiles a connection's slow scripts on other threads, while their requests wait.
 
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -8,6 +9,8 @@ use quorate_scripts::Script;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
+
+use super::Scripts;
 
 /// How many are compiled at once. Each connection has one at most, and they take turns.
 static THREADS: Semaphore = Semaphore::const_new(2);
@@ -20,14 +23,18 @@ pub(crate) enum Compiler {
     #[default]
     Idle,
     Busy(AbortOnDropHandle<Option<Compiled>>),
-    /// For the request that waits. It is empty if the thread has failed, or the result has been taken.
+    /// For the request that waits. It is empty if the cache has the script, or the thread has failed.
     Done(Option<Box<Compiled>>),
 }
 
 impl Compiler {
-    pub(super) fn begin(source: Bytes) -> Self {
+    /// It compiles nothing if another connection has had the script compiled by its turn.
+    pub(super) fn begin(scripts: Arc<Scripts>, source: Bytes) -> Self {
         Self::Busy(AbortOnDropHandle::new(tokio::spawn(async move {
             let permit = THREADS.acquire().await;
+            if scripts.cache.with_source(&source).is_some() {
+                return None;
+            }
             spawn_blocking(move || (Script::compile(&source), permit).0).await.ok()
         })))
     }

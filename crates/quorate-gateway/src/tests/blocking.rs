@@ -214,7 +214,7 @@ async fn a_pop_does_not_follow_a_write_of_its_pipeline_that_timed_out() {
 
 /// Its library may give up just after that timeout, and the element would go with the reply.
 #[tokio::test(start_paused = true)]
-async fn an_element_goes_to_no_waiter_whose_timeout_would_pass_before_its_reply() {
+async fn an_element_goes_last_to_a_waiter_whose_timeout_may_pass_before_its_reply() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(100));
     let began = Instant::now();
@@ -227,4 +227,15 @@ async fn an_element_goes_to_no_waiter_whose_timeout_would_pass_before_its_reply(
     assert_eq!(first.first_lines(1).await, ["*-1"]);
     assert!(began.elapsed() <= Duration::from_millis(2010), "{:?}", began.elapsed());
     assert_eq!(second.first_lines(1).await, ["*2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_waiter_gets_an_element_that_comes_late_in_its_wait() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(100));
+    let mut peer = gateway.connect();
+    peer.send("BLPOP a 1\n").await;
+    sleep(Duration::from_millis(450)).await;
+    gateway.connect().send("RPUSH a x\n").await;
+    assert_eq!(peer.first_lines(1).await, ["*2"]);
 }

@@ -41,6 +41,7 @@ async fn it_does_not_however_late_it_comes_and_however_many_reads_have_failed() 
     for reads in [2, 2 * MAX_DEPTH] {
         let gateway = Gateway::new();
         let mut peer = gateway.connect();
+        peer.ask("CLIENT SETINFO LIB-NAME node-redis").await;
         gateway.state().usual_fate = Some(Fate::Outage);
         peer.send(each("GET", reads)).await;
         peer.first_lines(reads).await;
@@ -67,5 +68,14 @@ async fn a_library_that_hides_refusals_gets_a_new_connection_once_it_is_idle() {
     let mut peer = gateway.connect();
     gateway.script([Fate::Shed(10)]);
     peer.send("CLIENT SETINFO LIB-NAME ioredis\nGET a\nPING\n").await;
+    assert_eq!(peer.replies_until_closed().await, "+OK|-NOTAPPLIED busy|+PONG|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pool_gets_a_new_connection_once_it_has_long_been_idle() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Shed(10)]);
+    peer.send("CLIENT SETINFO LIB-NAME redis-py\nGET a\nPING\n").await;
     assert_eq!(peer.replies_until_closed().await, "+OK|-NOTAPPLIED busy|+PONG|");
 }

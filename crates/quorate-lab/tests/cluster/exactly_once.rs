@@ -209,12 +209,13 @@ fn stall_under_way(
 #[test]
 fn a_script_of_unknown_outcome_is_called_so_and_never_run_again() {
     let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
-    let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
     let increment = |key: &str| eval("return redis.call('INCR', KEYS[1])", &[key]);
     // One wave is in flight, and only about one stall in four meets it as it commits.
     let has_happened = (0..60).any(|_| {
         cluster.tend().unwrap();
         let (client, mut is_seen) = (cluster.client(), false);
+        // The last one's pipeline has failed, so it takes no more writes.
+        let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
         _ = increment("first").exec(&mut connection);
         let codes = stall_under_way(&cluster, &mut connection, increment);
         let settles = Vec::from_iter(codes.iter().map(|(key, _)| client.settle(key)));

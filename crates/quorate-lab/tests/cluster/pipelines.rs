@@ -252,6 +252,6 @@ fn each_connection_keeps_its_order_under_faults() {
 fn the_check_rejects_unordered_pipelines() {
     // A later record on the same cluster would find an earlier one's values.
     let record = || record(&mut start(true), |cluster, load| load.advance(cluster, 100));
-    let found = (0..10).find_map(|_| disorder(&record()));
-    assert!(found.is_some_and(|it| it.starts_with("read")));
+    // On a busy machine a write can time out, and a record's first sign is then the write that has followed it.
+    assert!((0..10).any(|_| disorder(&record()).is_some_and(|it| it.starts_with("read"))));
 }

@@ -223,11 +223,11 @@ impl Site {
         }
     }
 
-    /// Returns the file's path. It is written anew in each run, so it need not be durable.
+    /// Returns the file's path. Whatever the umask, only its owner may change it.
     pub(super) fn write_replica_config(&self, name: &str) -> anyhow::Result<PathBuf> {
         let (config, path) = (self.replica_config(name), self.node_dir(name).join("replica.toml"));
         fs::create_dir_all(&config.runtime_dir)?;
-        fs::write(&path, toml::to_string(&config)?)?;
+        quorate_files::replace(&path, toml::to_string(&config)?.as_bytes())?;
         Ok(path)
     }
 

@@ -116,18 +116,19 @@ fn rename_restore_and_sweep(quota: &str) {
     end_restore(&dev, 0);
 
     let client = open(&dev);
-    let entries = |mut scan: Scan| {
-        let all = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+    let entries = |mut scan: Scan, when: &str| {
+        let all = std::iter::from_fn(|| scan.wait_next()).map(|it| it.expect(when));
         BTreeMap::from_iter(all.map(|entry| (entry.name, entry.value)))
     };
-    let whole = entries(client.scan());
+    let whole = entries(client.scan(), "before the sweep");
     assert!(whole.len() > 16);
     client.sweep_lists().wait().unwrap();
-    assert!(entries(client.scan()) == whole);
+    assert!(entries(client.scan(), "after the sweep") == whole);
 
     whole.keys().for_each(|name| drop(client.delete(name).wait().unwrap()));
     eventually("only the number of slots is left", || {
-        client.sweep_lists().wait().is_ok() && entries(client.scan().with_hidden_keys()).len() == 1
+        client.sweep_lists().wait().is_ok()
+            && entries(client.scan().with_hidden_keys(), "at last").len() == 1
     });
 }
 

@@ -35,7 +35,7 @@ fn a_delete_has_as_many_keys_as_a_transaction_and_is_refused_whole_past_that() {
     let (_dev, _gateways, [mut peer, _]) = start();
     assert_eq!(peer.ask("MSET k0 1 k8191 1"), "+OK");
     let refusal = peer.ask(&format!("DEL {}", keys(8193, "")));
-    assert!(refusal.starts_with("-ERR ") && refusal.contains("8192 keys"), "{refusal}");
+    assert!(refusal.starts_with("-UNSUPPORTED ") && refusal.contains("8192 keys"), "{refusal}");
     assert_eq!(peer.ask(&format!("UNLINK {}", keys(8192, ""))), ":2");
     assert_eq!(peer.ask("EXISTS k0 k8191"), ":0");
 }
@@ -91,4 +91,21 @@ fn a_wave_writes_none_of_the_keys_that_it_only_reads() {
     // The first waves are small, since the connection does not know its values' sizes.
     let fewest = [(); 4].map(|()| writes()).into_iter().min().unwrap();
     assert!(fewest < 350, "{fewest} writes");
+}
+
+#[test]
+fn no_delete_follows_a_transaction_or_a_script_whose_read_has_passed_a_limit() {
+    let (_dev, gateways, [mut peer, _]) = start();
+    peer.send_words(&format!("HSET h f {}", "v".repeat(900_000)));
+    assert_eq!(peer.reply(), ":1");
+    let script = format!("\"return redis.call('HMGET', KEYS[1]{})\" 1 h", ", 'f'".repeat(20));
+    let transaction = format!("MULTI\nHMGET h{}\nEXEC", " f".repeat(20));
+    for read in [transaction, format!("EVAL_RO {script}"), format!("EVAL {script}")] {
+        let mut pipeline = Peer::connect(gateways[0].address);
+        pipeline.send(&format!("{read}\nDEL h"));
+        let last = Vec::from_iter(read.lines().map(|_| pipeline.reply())).pop().unwrap();
+        assert!(last.starts_with("-NOTAPPLIED "), "{last}");
+        assert!(pipeline.reply().starts_with("-NOTAPPLIED "), "{read}");
+        assert_eq!(peer.ask("EXISTS h"), ":1");
+    }
 }

@@ -1,7 +1,7 @@
 //! The files that say who may use a gateway, when every user of the machine can use them.
 
 use super::Gateway;
-use crate::harness::Dev;
+use crate::harness::{Background, Dev, QUORATE, eventually, run, signal};
 
 const HASH: &str = "30c952fab122c3f9759f02a6d95c3758b246b4fee239957b2d4fee46e26170c4";
 
@@ -47,4 +47,19 @@ fn a_reload_takes_no_users_from_a_file_that_anyone_can_change() {
     dev.set_mode("users", 0o666);
     gateway.reload(&dev, "keeping the old users");
     assert!(super::Peer::connect(gateway.address).ask("AUTH intruder pw").starts_with("-WRONG"));
+}
+
+#[test]
+fn a_local_cluster_starts_whatever_the_umask() {
+    let dir = tempfile::tempdir().unwrap();
+    let line = "umask 0 && exec \"$0\" dev --dir cluster --faults 1 --base-port 0";
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", line, QUORATE]).current_dir(&dir);
+    let Background(dev) = &mut Background::start(&mut shell, &dir.path().join("log"));
+    let has_ended = |dev: &mut std::process::Child| dev.try_wait().unwrap().is_some();
+    eventually("it is ready", || dir.path().join("cluster/dev.json").exists() || has_ended(dev));
+    assert!(!has_ended(dev));
+    signal(dev.id(), rustix::process::Signal::TERM);
+    dev.wait().unwrap();
+    run(dir.path(), "dev clean --dir cluster").ok();
 }

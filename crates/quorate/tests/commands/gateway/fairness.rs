@@ -347,6 +347,13 @@ fn scripts_that_are_slow_to_compile_are_compiled_on_threads_of_their_own() {
         let fields = stat.rsplit_once(") ").unwrap().1.split(' ');
         fields.skip(11).take(2).map(|it| it.parse::<u64>().unwrap()).sum()
     };
-    let (old, all) = (old_threads.into_iter().map(ticks).sum::<u64>(), ticks(process));
+    let (old, all) = (old_threads.into_iter().map(ticks).sum::<u64>(), ticks(process.clone()));
     assert!(old < all / 2, "{old} of {all}");
+
+    // A crowd that sends one new script has it compiled a few times, and not once for each.
+    let mut crowd = Vec::from_iter((0..200).map(|_| Peer::connect(gateway.address)));
+    crowd.iter_mut().for_each(|it| it.send_words(&format!("EVAL {} 0", source("9".into()))));
+    crowd.iter_mut().for_each(|it| assert_eq!(it.reply(), ":9"));
+    let more = ticks(process) - all;
+    assert!(more < 8 * all, "{more} after {all}");
 }

@@ -74,7 +74,7 @@ impl Payments {
     }
 }
 
-/// Gives each payment's own key, and its reply. That is empty if the gateway has died.
+/// Gives each payment's own key, and its reply. That is empty if its connection has ended.
 fn pay(
     caller: usize,
     at: SocketAddr,
@@ -97,8 +97,10 @@ fn pay(
         });
         paid.fetch_add((is_whole && last.starts_with(':')).into(), Relaxed);
         payments.push((key, if is_whole { last } else { String::new() }));
+        // A gateway closes a connection whose pipeline has failed.
         if !is_whole {
-            break;
+            let Ok(Peer(new)) = Peer::try_connect(at) else { break };
+            stream = new;
         }
     }
     payments

@@ -203,6 +203,11 @@ fn a_file_that_blocks_its_reader_holds_up_nothing_else() {
     eventually("it has the password", || Peer::connect(gateway.address).ask("AUTH new") == "+OK");
     signal(gateway.process.0.id(), Signal::HUP);
     assert_eq!(Peer::connect(gateway.address).ask("AUTH new"), "+OK");
+    // The read of the pipe still waits, and must not keep a later file from being read.
+    dev.write_private("later", "later");
+    fs::rename(dev.path("later"), dev.path("password")).unwrap();
+    signal(gateway.process.0.id(), Signal::HUP);
+    eventually("it has the file", || Peer::connect(gateway.address).ask("AUTH later") == "+OK");
     signal(gateway.process.0.id(), Signal::TERM);
     eventually("it has stopped", || gateway.process.0.try_wait().unwrap().is_some());
 }
@@ -226,4 +231,24 @@ fn hangups_throughout_a_restart_in_place_do_not_end_the_gateway() {
     fs::rename(dev.path("moved"), dev.path("gateway.credential")).unwrap();
     gateway.reload(&dev, "using the new credential");
     assert_eq!(Peer::connect(gateway.address).ask("SET k v"), "+OK");
+}
+
+/// An earlier release would never unblock them.
+#[test]
+fn a_restart_in_place_hands_its_program_no_blocked_signal() {
+    let dev = Dev::start("--gateways 0");
+    let program = dev.path("program");
+    std::os::unix::fs::symlink(crate::harness::QUORATE, &program).unwrap();
+    let line =
+        "--config cluster/client/client.toml gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0";
+    let mut command = std::process::Command::new(&program);
+    let gateway =
+        Gateway::run(&dev, "gateway.log", command.args(line.split(' ')).current_dir(dev.dir()));
+    fs::remove_file(&program).unwrap();
+    dev.write_private("program", "#!/bin/bash\nexec grep ^SigBlk /proc/self/status\n");
+    dev.set_mode("program", 0o700);
+    signal(gateway.process.0.id(), Signal::USR2);
+    let log = || fs::read_to_string(dev.path("gateway.log")).unwrap();
+    eventually("the program has run", || log().contains("SigBlk"));
+    assert!(log().contains("SigBlk:\t0000000000000000"), "{}", log());
 }
