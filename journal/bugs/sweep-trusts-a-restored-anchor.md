@@ -26,6 +26,8 @@ Making each sweep look for heads was no option: only a scan of all keys can show
 
 `a_sweep_frees_no_page_of_a_list_that_a_restore_has_parted_from_its_anchor` and `the_lists_of_a_full_namespace_are_kept_and_swept_after_a_restore_too`, in crates/quorate/tests/commands/long_lists.rs, failed before. Three mutants in lists.toml guard the rules.
 
+One of them once found a damaged list, at a load of 160, and 48 repeats did not. It had left out `mark-restored`, so the copies served before the restore was signed, and a sweep that its last rename had begun could still be running. That is the only cause that I can see, but it was not confirmed. The test now marks the copies, as the manual says, and names the scan that fails.
+
 ## Cost
 
 After a recovery, unused pages stay until the scan has ended, and `sweep_lists` fails if that outlasts its timeout. A namespace that was ever restored is scanned once more after the upgrade.

@@ -10,7 +10,7 @@ use quorate_client::collections::{Command, List};
 use quorate_client::{Client, Kind, Scan};
 
 use crate::harness::{Background, Dev, eventually};
-use crate::rotation::restores::{copy, end_restore, restore, with_each_disk};
+use crate::rotation::restores::{copy, end_restore, mark, restore, with_each_disk};
 
 /// How many elements a list and its copy share, and how many each push adds.
 const SHARED: usize = 200;
@@ -111,6 +111,8 @@ fn rename_restore_and_sweep(quota: &str) {
     with_each_disk(&mut dev, |node| {
         if node.group == 0 {
             restore(node);
+            // A sweep that a rename has begun may still run, and must not be served by the copies yet.
+            mark(node).ok();
         }
     });
     end_restore(&dev, 0);
