@@ -18,7 +18,8 @@ A writer already scans the namespace once after a recovery, for locks. That scan
 - A sweep looks at the note before it judges a slot, and at the client's last recovery again before each portion of deletes. So a recovery that it learns of by its own reads stops it.
 - Anchors are mended on the overdraft. Otherwise a namespace that is full of lists could never finish the scan, and so never free their pages.
 - The note has a new name, since one that 0.5.0 finished says nothing of anchors.
-- The sweep that a spill starts only reads the note. If it began the scan, a short command such as `import` would take the scan's lease and exit, and a gateway would wait ten minutes for that.
+- The sweep that a spill starts only reads the note. If it began the scan, a short command such as `import` would take the scan's lease and exit, and a gateway would wait for that.
+- The lease was ten minutes. A second tester restarted a gateway during the scan, and no page was freed for that long. It is now 30 s. A searcher that has lost it takes it back if it is the first to get further, since slow ones could otherwise displace each other for ever.
 
 Making each sweep look for heads was no option: only a scan of all keys can show that none holds a slot.
 

@@ -22,8 +22,8 @@ use crate::link::lock;
 use crate::{Client, Content, Entry, Error, Reason, ScanPosition};
 
 /// Another client takes over from one that has noted no progress for this long. Two scans at once do no harm.
-const LEASE: Micros = 600 * SECOND;
-const NOTE_EVERY: Duration = Duration::from_secs(30);
+const LEASE: Micros = 30 * SECOND;
+const NOTE_EVERY: Duration = Duration::from_secs(10);
 /// The pause after a failure, and between looks at another client's progress.
 const REST: Duration = Duration::from_secs(5);
 /// How many anchors it mends at once.
@@ -39,7 +39,25 @@ struct Progress {
     position: ScanPosition,
 }
 
+/// Where the note stood when a searcher last had it, and how far that has come since.
+type Stretch = (ScanPosition, ScanPosition);
+
 impl Progress {
+    /// What a searcher may replace it with at a time. One that was too slow to keep its lease takes that back if it
+    /// is the first to get further, or slow searchers would only ever displace each other.
+    fn amended(
+        self,
+        (searcher, noted_at): (u64, Micros),
+        stretch: Option<Stretch>,
+    ) -> Option<Self> {
+        let is_ahead =
+            stretch.as_ref().is_some_and(|(from, to)| *from == self.position && from != to);
+        let is_free = self.searcher == searcher || self.noted_at.abs_diff(noted_at) >= LEASE;
+        let is_due = (is_free || is_ahead) && !self.is_over();
+        let position = stretch.map_or(self.position, |(_, to)| to);
+        is_due.then_some(Self { searcher, noted_at, position })
+    }
+
     fn is_over(&self) -> bool {
         self.position.remaining().count() == 0
     }
@@ -127,15 +145,12 @@ impl Searcher {
         }
     }
 
-    /// Takes or renews the lease if it may, and notes the position that it has `reached`. Gives the note afterwards.
-    fn note(&self, reached: Option<ScanPosition>) -> Option<Progress> {
-        let (searcher, noted_at) = (self.id, Now::read().wall);
+    /// Takes or renews the lease if it may, and notes the `stretch` that it has read. Gives the note afterwards.
+    fn note(&self, stretch: Option<Stretch>) -> Option<Progress> {
+        let own = (self.id, Now::read().wall);
         let amend = move |old: &[u8]| {
             let old: Progress = borsh::from_slice(old).unwrap_or_default();
-            let is_free = old.searcher == searcher || old.noted_at.abs_diff(noted_at) >= LEASE;
-            let is_due = is_free && !old.is_over();
-            let position = reached.clone().unwrap_or(old.position);
-            is_due.then(|| encode(&Progress { searcher, noted_at, position }).into())
+            old.amended(own, stretch.clone()).map(|new| encode(&new).into())
         };
         let (note, deadline) = (Note::RestoredLocks(self.era), self.client.deadline());
         let noted = pollster::block_on(self.client.spawner().amend_note(deadline, note, amend));
@@ -143,9 +158,9 @@ impl Searcher {
     }
 
     /// Returns at the end of the namespace, or once it is no longer to go on.
-    fn scan_from(&self, position: ScanPosition) {
+    fn scan_from(&self, mut noted: ScanPosition) {
         tracing::info!("looking for locks that a restore has brought back");
-        let mut scan = self.client.scan_from(position).with_hidden_keys().skip_unreadable();
+        let mut scan = self.client.scan_from(noted.clone()).with_hidden_keys().skip_unreadable();
         loop {
             let until = Instant::now() + NOTE_EVERY;
             let mut entries = iter::from_fn(|| scan.wait_next()).take_while(|_| self.is_wanted());
@@ -163,10 +178,13 @@ impl Searcher {
             } else if let Some(Err(error)) = last {
                 tracing::warn!(%error, "can't yet look for locks that a restore has brought back");
                 thread::sleep(REST);
-            } else if self.note(Some(scan.position())).is_some_and(|it| it.searcher != self.id)
-                || last.is_none()
-            {
-                return;
+                continue;
+            }
+            match self.note(Some((noted.clone(), scan.position()))) {
+                Some(it) if it.searcher != self.id => return,
+                _ if last.is_none() => return,
+                Some(it) => noted = it.position,
+                None => {}
             }
         }
     }
@@ -188,4 +206,16 @@ impl Searcher {
 fn head_of(entry: &Entry) -> Option<(u32, Vec<u8>)> {
     let content = Content { kind: entry.kind, deadline: None, bytes: &entry.value };
     Some((List::slot_of(&content)?, entry.name.clone()))
+}
+
+#[test]
+fn a_stopped_searcher_is_soon_replaced_and_a_slow_one_loses_no_work() {
+    let start = ScanPosition::default();
+    let [half, most] = [2, 4].map(|part| start.part(|slot| slot % part == 0));
+    let first = Progress::default().amended((1, 1000 * SECOND), None).unwrap();
+    assert!(first.clone().amended((2, 1020 * SECOND), None).is_none());
+    let second = first.amended((2, 1040 * SECOND), None).unwrap();
+    let back = second.amended((1, 1050 * SECOND), Some((start.clone(), half.clone()))).unwrap();
+    assert!(back.searcher == 1 && back.position == half);
+    assert!(back.amended((2, 1060 * SECOND), Some((start, most))).is_none());
 }
