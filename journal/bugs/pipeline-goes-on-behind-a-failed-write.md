@@ -16,3 +16,10 @@ Sixteen tests wrote again on the connection whose pipeline had failed. They keep
 
 **Its kind elsewhere.** An unordered connection's fences end in the same way. A write that comes later settles its key first, and such connections promise nothing about a write behind a failed one, so that stays.
 The lateness in `deadlines.rs` only decides how soon a command is refused. An `EXEC` that a lack of memory has spoiled already halted its pipeline.
+
+**node-redis still ran the rest.** A third tester, a model, found this after the fix. Of 30,000 `SET`s of 1 KB and an unlock, sent in one tick through a stall of 2 s, the last 7,169 ran behind failed ones.
+node-redis writes only until its socket is full. At a close it rejects what it has written, and sends the rest on its next connection, which the gateway can't tell from new calls. We had taken it for a library with no retries, and the test's pipeline fitted the socket.
+The manual now advises `disableOfflineQueue: true`, which rejects the rest too. The default stays a known issue.
+
+`failed_pipelines.py` reads that setting from the manual, and its case "node-redis in bulk" puts 30 MB ahead of the credit. Without the setting, the credit runs.
+The case needed two changes to the test. Its relay now closes a sender whose peer has gone, since a full socket hung there. And its caller awaits `ready`, since with that setting a loop of retries fails a thousand times before node-redis can connect. The manual now says so.

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import celery  # type: ignore[import-untyped]
 import dramatiq
@@ -99,6 +100,12 @@ class Celery(Backlog):
             PYTHONPATH=str(self.directory),
         )
 
+    def channel(self) -> Any:
+        recipe: dict[str, Any] = {}
+        exec(CELERY_RECIPE, recipe)  # noqa: S102
+        connection = celery.Celery().connection(self.url, transport=recipe["Transport"])
+        return self.enterContext(connection).default_channel
+
     def kept(self, transport: str, count: int, padding: str = PADDING) -> Any:
         """How many of these scheduled jobs are in the queue after a worker has taken them."""
         self.send(count, padding, countdown=3600)
@@ -129,15 +136,33 @@ class Celery(Backlog):
         self.assertEqual(self.kept(self.RECIPE, 20), 20)
         self.assertEqual(self.store.llen("celery"), 20)
 
+    def test_the_recipe_gives_a_job_back_while_another_is_acknowledged(self) -> None:
+        self.send(2, padding="")
+        channel = self.channel()
+        rejected, finished = (channel.basic_get("celery") for _ in range(2))
+        watch: Any = redis.client.Pipeline.watch
+
+        def watch_and_yield(pipeline: Any, *keys: str) -> None:
+            """In a gevent worker, another job's greenlet runs while this one awaits a reply."""
+            watch(pipeline, *keys)
+            other = threading.Thread(target=finished.ack)
+            other.start()
+            other.join()
+
+        with mock.patch.object(redis.client.Pipeline, "watch", watch_and_yield):
+            rejected.requeue()
+        self.assertTrue(finished.acknowledged)
+        queued = [json.loads(it)["headers"]["id"] for it in self.store.lrange("celery", 0, -1)]
+        self.assertEqual(queued, [rejected.headers["id"]])
+        keys = [f"taken:{it.delivery_tag}" for it in (rejected, finished)]
+        self.assertEqual(self.store.exists("taken", *keys), 0)
+
     def test_the_recipe_takes_no_job_while_its_index_is_long(self) -> None:
         others = [str(uuid.uuid4()) for _ in range(20_000)]
         for first in range(0, len(others), 5000):
             self.store.zadd("taken", dict.fromkeys(others[first : first + 5000], time.time()))
         self.send(3)
-        recipe: dict[str, Any] = {}
-        exec(CELERY_RECIPE, recipe)  # noqa: S102
-        with celery.Celery().connection(self.url, transport=recipe["Transport"]) as connection:
-            self.assertFalse(connection.default_channel.qos.can_consume())
+        self.assertFalse(self.channel().qos.can_consume())
         worker = self.worker(self.RECIPE)
         self.store.zremrangebyrank("taken", 9000, -1)
         eventually(lambda: (self.store.scard("done"), self.store.zcard("taken")) == (3, 9000))
@@ -196,6 +221,28 @@ class Dramatiq(Backlog):
         self.is_up.set()
         self.worker(actor)
         eventually(lambda: len(self.done) == 5 and self.stored() == 10)
+
+    def test_the_recipe_keeps_the_dead_letters_that_find_no_room_and_frees_the_queue(self) -> None:
+        actor = self.actor("quorate_broker", 100)
+        # Three fill a hash. A worker that stops has dealt with each job that it has run.
+        for names in range(3), range(3, 6):
+            for name in names:
+                actor.send_with_options(args=(name, 3 * PADDING), max_retries=0)
+            worker = self.worker(actor)
+            eventually(lambda: self.tried.issuperset(names))  # noqa: B023
+            worker.stop()
+        self.assertEqual(self.stored(), 0)
+        hashed = self.store.hvals(f"{self.run_id}:default.XQ.msgs")
+        keys = set(self.store.scan_iter(f"{self.run_id}:default.XQ:*", count=1000))
+        letters = [json.loads(it)["args"] for it in hashed + self.store.mget(keys)]
+        self.assertCountEqual(letters, [[name, 3 * PADDING] for name in range(6)])
+        self.assertEqual(len(keys), 3)
+        for key in keys:
+            self.assertAlmostEqual(self.store.pttl(key), actor.broker.dead_message_ttl, delta=3.6e6)
+        self.is_up.set()
+        actor.send(6, 3 * PADDING)
+        self.worker(actor)
+        eventually(lambda: self.done == {6} and self.stored() == 0)
 
     def test_known_issue_the_recipe_drops_a_pipelines_next_step_if_its_queue_is_full(self) -> None:
         first = self.actor("quorate_broker", 100)

@@ -51,6 +51,8 @@ NODE = """
   await PIPELINE.catch(() => {});
   const failures = async (command) => {
     for (let failed = 0; failed < 1000; failed++) {
+      // With no offline queue, node-redis refuses each call at once while it connects.
+      if (client.isReady === false) await new Promise((ready) => client.once("ready", ready));
       if (await CALL.then(() => true, () => false)) return failed;
     }
   };
@@ -86,6 +88,9 @@ foreach ([["SETTLE", "RUN/debit"], ["INCR", "RUN/next"]] as $place => $command) 
 echo json_encode($counts);
 """
 UNAWAITED = "Promise.allSettled(COMMANDS.map((command) => CALL))"
+# More than a socket holds, ahead of the last command. The library keeps the rest in its own queue.
+PADDED = """COMMANDS.flatMap((it, place, all) =>
+    place < all.length - 1 ? [it] : [...Array(300).fill(["PING", "x".repeat(100000)]), it])"""
 
 
 class Caller(NamedTuple):
@@ -101,6 +106,8 @@ def callers() -> dict[str, Caller]:
     python, node = [sys.executable, "-c"], ["node", "-e"]
     for_python, for_ioredis = (settings(it, for_watch=False) for it in ("redis-py", "ioredis"))
     pipeline = """client.pipeline(COMMANDS.map((it) => ["call", ...it])).exec()"""
+    plain = UNAWAITED.replace("CALL", "client.sendCommand(command)")
+    for_node_redis = settings("node-redis", for_watch=False)
     return {
         "redis-py": Caller(python, PYTHON.replace("MODULE", "redis"), for_python),
         "redis-py asyncio": Caller(
@@ -115,12 +122,9 @@ def callers() -> dict[str, Caller]:
             for_ioredis,
             True,
         ),
-        "node-redis": Caller(
-            node,
-            NODE_REDIS.replace(
-                "PIPELINE", UNAWAITED.replace("CALL", "client.sendCommand(command)")
-            ),
-            "",
+        "node-redis": Caller(node, NODE_REDIS.replace("PIPELINE", plain), for_node_redis),
+        "node-redis in bulk": Caller(
+            node, NODE_REDIS.replace("PIPELINE", plain.replace("COMMANDS", PADDED)), for_node_redis
         ),
         "phpredis": Caller(["php", "-r"], PHPREDIS, "$client->" + settings("phpredis")),
     }
@@ -157,7 +161,7 @@ class Network:
             mark = None
 
     def relay(self, source: socket.socket, sink: socket.socket, mark: bytes | None) -> None:
-        with suppress(OSError):
+        try:
             while data := source.recv(65536):
                 if b"-NOTAPPLIED" in data or b"-UNKNOWN" in data:
                     self.has_failed.set()
@@ -166,6 +170,9 @@ class Network:
                 for part in delayed:
                     self.parts.acquire()
                     sink.sendall(self.MARK + part)
+        except OSError:
+            # A sender whose socket is full would otherwise wait for ever.
+            source.close()
         with suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
 
