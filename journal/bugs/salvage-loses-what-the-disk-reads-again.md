@@ -21,3 +21,14 @@ I looked for other decisions of the store that rest on how long an error lasts. 
 
 `a_group_that_took_read_errors_for_bad_sectors_recovers_once_they_pass` runs real processes. `faults::undo` in the store's tests fails each kind of file, and kills the return at each system call.
 The mutants are `undo-outlives-the-merge` and `undo-shares-a-written-file`. Four tests of lasting errors opened the store after strace had gone, so they now make the rescue final first.
+
+## The first fix was incomplete
+
+A tester, a model, failed one page of a sealed segment's summary and a megabyte of another's records, on four members for 16 s. About 1,260 of 20,000 keys were lost for good, as in 0.5.0.
+The summary failed the open, so the rescue zeroed the bad pages of every file. I had assumed that zeros in a sealed segment fail a checksum at the open, but an open reads only its summary. So each member saw no damage, voted, and gave up the way back.
+
+A rescue now raises the damage flag before it zeroes any of a segment's records. Rescuing only the file that fails the open would not do, since one file can have both kinds of page.
+The cost is that such a member merges, where it used to fetch single records, and that a group stops if more than f members have real bad sectors of both kinds. Bad pages in a summary alone still cost no vote.
+Zeros in the newest segment, the format file and a bitmap in use already raised the flag.
+
+`a_rescue_that_gives_up_records_of_a_sealed_segment_is_damage` fails each page of a segment, alone and with the page that says where its frames end. The mutant is `rescue-hides-lost-records`. The earlier tests failed whole files, as strace does, and so never left a summary sound.

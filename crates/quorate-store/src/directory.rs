@@ -88,8 +88,12 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// If it `rescues`, it first [replaces](rescue) the files that have bad sectors.
-    pub fn open(path: &Path, owner: Option<u32>, rescues: bool) -> Result<Self, OpenError> {
+    /// Given a `judge`, it first [replaces](rescue) the files that have bad sectors.
+    pub fn open(
+        path: &Path,
+        owner: Option<u32>,
+        judge: Option<rescue::Judge>,
+    ) -> Result<Self, OpenError> {
         let io = |cause| OpenError::of(path, cause);
         quorate_files::create_dir(path, 0o700).map_err(io)?;
         let lock = |file: io::Result<File>| {
@@ -140,11 +144,12 @@ impl Directory {
 
         undo::run_if_readable(&files, &flag_file).map_err(io)?;
         let Listing { segments, bitmaps, .. } = Listing::of(&files).map_err(io)?;
-        let flag_file = match rescues {
-            true => {
-                rescue::run(&files, (&format_file, flag_file), bitmaps, &segments).map_err(io)?
+        let flag_file = match judge {
+            Some(judge) => {
+                rescue::run(&files, (&format_file, flag_file), bitmaps, &segments, judge)
+                    .map_err(io)?
             }
-            false => flag_file,
+            None => flag_file,
         };
         let flagged = read_at::<1>(&flag_file, 0).map_err(io)?.is_none_or(|flag| flag != INTACT);
         let (path, flagged, (damage, missing)) = (path.into(), flagged.into(), Default::default());

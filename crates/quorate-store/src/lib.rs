@@ -186,7 +186,7 @@ pub struct Stats {
 /// A store of an earlier format is upgraded, and earlier releases then refuse it.
 /// Everything that the reader will show is durable by the time this returns.
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
-    let directory = Arc::new(Directory::open(dir.as_ref(), options.owner, false)?);
+    let directory = Arc::new(Directory::open(dir.as_ref(), options.owner, None)?);
     let has_undo = undo::exists(&directory.files);
     let (source, sink) =
         log::open(&directory, &options).map_err(|error| OpenError::of(dir.as_ref(), error))?;
@@ -206,7 +206,7 @@ pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError
 /// Until [`Writer::confirm_rescue`], an open that can read those sectors returns the store to what it was before
 /// the rescue, and so forgets every commit since.
 pub fn rescue(dir: impl AsRef<Path>, options: Options) -> Result<(), OpenError> {
-    Directory::open(dir.as_ref(), options.owner, true).map(drop)
+    Directory::open(dir.as_ref(), options.owner, Some(log::zeros_may_hide_records)).map(drop)
 }
 
 /// Reads a store. Clones are cheap, and all see the same commits.

@@ -26,6 +26,9 @@ const LONGEST_BLOCK: u64 = (MAX_CIPHERTEXT + PAGE) as u64;
 /// Ends the name of a file that is kept.
 pub const KEPT: &str = ".unread";
 
+/// Says whether zeros in a sealed segment's bytes, from this offset on, may cost records that an open would not miss.
+pub type Judge = fn(Name, &[u8], u64) -> bool;
+
 /// Keeps the file `name` under a second name, which the store neither reads nor removes.
 pub fn keep(files: &Files, name: &str) -> io::Result<()> {
     // A copy that replaces the file has its name, and may have to be kept too.
@@ -46,9 +49,10 @@ pub fn run(
     (format_file, mut flag): (&str, Lock),
     bitmaps: Vec<String>,
     segments: &[Name],
+    zeros_may_hide_records: Judge,
 ) -> io::Result<Lock> {
     let segments = Vec::from_iter(segments.iter().map(Name::to_string));
-    // The format file comes first, since it must take the flag before the newest segment changes.
+    // The format file comes first, since it must take the flag before a segment changes.
     let names = [&[format_file.to_owned()], &bitmaps[..], &segments].concat();
     check_disk(files, &names)?;
     let mut surveyed = Vec::new();
@@ -66,10 +70,11 @@ pub fn run(
         if std::mem::take(&mut is_first) {
             undo::prepare(files, format_file, &names[1..])?;
         }
-        // Zeros in the newest segment could pass for a torn write. In a sealed one they fail a checksum,
-        // and in the format file they are a raised flag.
+        // Zeros in the newest segment could pass for a torn write, and an open reads few records of a sealed one.
+        // A replica that saw no damage would vote, and so give up the way back. In the format file they are a raised flag.
         let is_newest = Some(name) == segments.last();
-        if is_newest {
+        let hides_records = |segment| zeros_may_hide_records(segment, &bytes, bad[0]);
+        if is_newest || Name::parse(name).is_some_and(hides_records) {
             flag.write_all_at(FLAGGED, 0).and_then(|()| flag.sync_data())?;
         }
         let original = files.open(name)?;

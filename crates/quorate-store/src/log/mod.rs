@@ -49,6 +49,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use quorate_protocol::storage::{Commit, Damaged, Storage};
 
 use self::appender::Appender;
+pub use self::recovery::zeros_may_hide_records;
 pub use self::state::State;
 use crate::background::{Background, Stopped};
 use crate::directory::Directory;

@@ -23,7 +23,7 @@ fn put(writer: &mut Writer, author: &mut Author) {
 
 /// A store with one open top, and a call that replaces the top and frees its space.
 fn store(dir: &TempDir) -> (Arc<State>, impl FnOnce()) {
-    let directory = Arc::new(Directory::open(dir.path(), None, false).unwrap());
+    let directory = Arc::new(Directory::open(dir.path(), None, None).unwrap());
     let (state, mut writer) = super::open(&directory, &Options::default()).unwrap();
     let mut author = Author::default();
     put(&mut writer, &mut author);

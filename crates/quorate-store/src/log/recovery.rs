@@ -23,7 +23,7 @@ use super::namespaces::{Delta, Namespaces};
 use super::retention::Rules;
 use super::segment::{self, Segment, if_sound};
 use super::state::{Segments, State};
-use super::summary::{Entry, Summary};
+use super::summary::{Entry, Summary, Trailer};
 use super::{log1, room};
 use crate::directory::Directory;
 use crate::name::{DRAFT, Name, spares};
@@ -126,6 +126,16 @@ pub fn recover(directory: &Arc<Directory>, memory: usize) -> io::Result<(State, 
     // reported when the replica reads them.
     if_sound(state.open_tops())?;
     Ok((state, retired))
+}
+
+/// Whether a sealed segment's `bytes`, which have zeros at `offset` and maybe later, may have lost
+/// records that an open would not miss.
+pub fn zeros_may_hide_records(name: Name, bytes: &[u8], offset: u64) -> bool {
+    match Trailer::at_end_of(bytes, name) {
+        Some(trailer) => offset < trailer.length,
+        // The open then scans the frames, and notices any that is lost as a whole.
+        None => frame::scan(name, bytes, 0).has_bad_part,
+    }
 }
 
 /// Whether the key's current record lies after `position`.

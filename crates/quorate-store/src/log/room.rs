@@ -425,7 +425,7 @@ mod tests {
 
     /// Its reserve has 80 KiB for compaction and 64 for essential commits, and 76 are pledged.
     fn compacting(dir: &tempfile::TempDir) -> Room {
-        let mut room = Room::new(Arc::new(Directory::open(dir.path(), None, false).unwrap()));
+        let mut room = Room::new(Arc::new(Directory::open(dir.path(), None, None).unwrap()));
         room.resize(64 * KIB, 64 * KIB, 64 * KIB);
         room.provide_for(64 * KIB, 0);
         room.pledge(76 * KIB);

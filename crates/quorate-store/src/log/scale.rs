@@ -39,7 +39,7 @@ fn key(number: u64) -> Key {
 /// The space of the segments' frames is left as holes in their files.
 fn write(dir: &str, keys: u64, overwrites: u64) {
     let (state, _) = recovery::recover(
-        &Arc::new(Directory::open(dir.as_ref(), None, false).unwrap()),
+        &Arc::new(Directory::open(dir.as_ref(), None, None).unwrap()),
         usize::MAX,
     )
     .unwrap();

@@ -14,6 +14,7 @@ use quorate_protocol::storage::{Position, RecordRef};
 
 use super::index::Size;
 use super::{append, checksum};
+use crate::name::Name;
 
 /// How many entries share a checksum.
 pub const CHUNK: usize = 256;
@@ -335,6 +336,13 @@ impl Trailer {
             trailer.totals.form = borsh::from_slice(rest).ok()?;
         }
         Some(trailer)
+    }
+
+    /// The one that ends the bytes of the segment `name`, if it is sound.
+    pub fn at_end_of(bytes: &[u8], name: Name) -> Option<Self> {
+        let length = bytes.last_chunk::<{ TRAILER_END as usize }>()?.first_chunk()?;
+        let start = bytes.len().checked_sub(u32::from_le_bytes(*length) as usize)?;
+        Self::decode(&bytes[start..], name.seed(start as u64))
     }
 
     pub fn layout(&self) -> Layout {

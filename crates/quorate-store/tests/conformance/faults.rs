@@ -1,5 +1,6 @@
 //! System calls that fail, and a process that is killed in any of them. strace brings that about.
 
+mod bad_pages;
 mod old_damage;
 mod read_errors;
 mod undo;
