@@ -16,7 +16,8 @@ What was signed before must still be stored, or reads of its key could not finis
 |---|---|
 | A slot that another group still serves | The limit |
 | A caller | A 32nd more |
-| Repair, or an essential write | A 16th more |
+| An essential write | A 16th more |
+| Repair | Three 32nds more |
 | An identity write | Seven 64ths more |
 | A merge | An eighth more |
 

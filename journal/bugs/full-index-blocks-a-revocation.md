@@ -25,3 +25,9 @@ So an owner can also decide the writes that a thief has left unfinished. Identit
 **The tests** are `space::full_index`, which fail with the program of 0.5.0, and `a_writer_that_uses_up_the_overdraft_leaves_new_keys_for_its_neighbours_and_siblings`. The mutant is `one-writer-takes-every-new-key`.
 
 **The cost.** Nothing before the index is full. Identity writes have seven eighths of their room.
+
+**The first fix was incomplete.** Another tester, a model, had the thief reach 106% while one member was down. That member stayed 30 to 70 keys behind for good, and once another was down, `revoke` exited with 3.
+Repair had the line of essential writes, and past it drew spares as one writer, so it had less room than the writers had had at its peers. Its line is now three 32nds, above the five 64ths that essential writes and their spares can reach.
+The test is `repair_has_room_for_every_key_that_essential_writes_can_add`, and the mutant `repair-has-only-the-room-of-writers`.
+
+A thief with a client of its own can still do it with identity writes, which a `known_issue_` test shows, or by sending each member other keys. Repair could have the last line, but those other keys would then use up every spare.

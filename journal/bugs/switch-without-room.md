@@ -31,6 +31,12 @@ No rule of the protocol changed. An early switch was always safe, and the simula
 
 One more round of status requests in a change. A switch that was drafted offline with `--skip-copy` needs that flag at its delivery too.
 
+## A rebuild beside a copy that waits
+
+A later tester, a model, emptied the disk of a member whose copy was waiting for room. It fetched its own keys and the copy's side by side, until the copy had taken room that its own needed, so it never voted.
+Until such a member has merged, the copy now stops at an eighth of the index, which is what a merge may add to a full one. Meanwhile it may report `lacks_room` for a copy that will fit.
+The test is `a_member_that_loses_its_disk_while_a_copy_waits_for_room_rebuilds`, and the mutant `copy-takes-a-rebuilds-room`. By reading, a copy can take a rebuilding member's disk in the same way. That is not fixed, and has no test.
+
 ## What is left
 
 - A switch that was signed offline and no longer fits can't be abandoned, since [a rival map could fork the cluster](abandon-publishes-a-switch.md). It is not delivered, and the old group serves until there is room. A `known_issue_` test shows it.

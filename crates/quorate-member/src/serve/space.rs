@@ -19,7 +19,7 @@
 //! | Is of a slot that another group still serves | Only in free space |
 //!
 //! Every namespace is also full once the index has as many keys as memory allows. New keys then have an overdraft of an
-//! eighth of those, of which any write may use a quarter, repair and essential writes half, and identity writes seven eighths.
+//! eighth of those, of which any write may use a quarter, essential writes half, repair three quarters, and identity writes seven eighths.
 //! One writer can use all that up. So each namespace also has a [spare](Spares) part of what is left, and a register
 //! always has room for its one key.
 //!
@@ -157,7 +157,9 @@ impl Keys {
         let overdraft = match source {
             Source::Gain => 0,
             Source::Caller => self.most / 32,
-            Source::Essential | Source::Repair => self.most / 16,
+            Source::Essential => self.most / 16,
+            // A member that has missed essential writes, and their spares, must be able to catch up.
+            Source::Repair => self.most / 32 * 3,
             Source::Identity => self.most / 8 - self.most / 64,
             Source::Merge => self.most / 8,
         };

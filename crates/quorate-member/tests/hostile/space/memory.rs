@@ -79,3 +79,33 @@ fn a_writer_that_uses_up_the_overdraft_leaves_new_keys_for_its_neighbours_and_si
     assert!(takes_new_key(&mut group, &neighbour, 0));
     assert!(!takes_new_key(&mut group, &thief, 2 * MOST + 1));
 }
+
+/// How many keys member 3 lacks after it has missed `extra` past the limit of 2,048, and has had time to catch up.
+fn keys_lacked_after_missing(extra: usize) -> u64 {
+    const MOST: usize = 2048;
+    let mut group = Group::tuned(Tuning { max_keys: Some(MOST as u64), ..Tuning::default() });
+    let thief = group.writer(1);
+    (0..MOST).step_by(64).for_each(|key| store(&mut group, &thief, 0..4, key..key + 64));
+    group.set_script(|_, _, _| NEVER);
+    for key in MOST..MOST + extra {
+        let held = thief.sign(item(key, 1, TOMBSTONE));
+        group.disks[..3].iter().for_each(|disk| disk.plant(held.clone()));
+    }
+    group.set_script(|_, _, _| MILLISECOND);
+    (0..3).for_each(|member| group.restart(member));
+    group.run(30 * SECOND);
+    assert_eq!(group.disks[0].keys(), (MOST + extra) as u64);
+    group.disks[0].keys() - group.disks[3].keys()
+}
+
+/// Essential writes may add a 16th, and their spares a quarter of another. A revocation waits for a member that lacks any.
+#[test]
+fn repair_has_room_for_every_key_that_essential_writes_can_add() {
+    assert_eq!(keys_lacked_after_missing(2048 / 16 + 2048 / 64), 0);
+}
+
+#[test]
+#[should_panic(expected = "it stays behind")]
+fn known_issue_repair_has_no_room_for_every_key_that_identity_writes_can_add() {
+    assert_eq!(keys_lacked_after_missing(2048 / 8 - 2048 / 64), 0, "it stays behind");
+}

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 
 use super::*;
 use crate::changes::{Vault, edit};
-use crate::harness::{freeze, signal};
+use crate::harness::{empty, freeze, kill, signal};
 
 const CONFIG: &str = "cluster/client/client.toml";
 /// Each has room for 848 keys.
@@ -78,6 +78,18 @@ fn a_switch_that_was_signed_offline_is_not_delivered_once_the_copy_has_stopped_f
     vault.sign();
     outgrow(&dev, &client);
     expect_no_switch(&dev, &client);
+}
+
+#[test]
+fn a_member_that_loses_its_disk_while_a_copy_waits_for_room_rebuilds() {
+    let (dev, client, _vault) = begin_removal();
+    outgrow(&dev, &client);
+    let node = dev.manifest().nodes.into_iter().find(|node| node.group == 0).unwrap();
+    kill(node.pid);
+    empty(&node.data_dir);
+    fs::write(&node.log, "").unwrap();
+    let _replica = dev.restart(&node);
+    eventually("it votes", || fs::read_to_string(&node.log).unwrap().contains("condition=Voting"));
 }
 
 #[test]
