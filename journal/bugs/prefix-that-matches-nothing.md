@@ -12,3 +12,7 @@ Both guides now use `user/USER/...`. No prefix could choose one customer in the 
 **The same kind.** `list --prefix` writes nothing, and an empty answer is its right one. No other bulk command selects by name.
 
 **Test.** `a_prefix_that_matches_no_name_is_refused_before_any_write`, with the mutant `restore-takes-unmatched-prefixes`.
+
+**A bug of this fix.** Another tester, a model, gave `--overwrite` a prefix that only the namespace had. The restore deleted those keys, and then refused its own second run, and its later shards. A run that finds a bookmark of the same keys and point now skips the check.
+Shards share no bookmark, so a shard's `--prefix` must match in the backup, which no shard changes. All shards then refuse alike, before any write, and `--allow-unmatched` admits them. A second run that has no bookmark, as in a read-only backup, needs that option too.
+The test is `an_overwrite_that_deletes_all_keys_of_a_prefix_is_not_refused_halfway`.

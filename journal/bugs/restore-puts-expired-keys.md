@@ -16,6 +16,10 @@
 **The same kind.** `import --overwrite` of an old export deleted live keys in the same way, and a plain import stored dead records. An export's expired lines are now left out. Those of other files are still put: such a line may be the last of several for its key, or come from `changes`, and must then outrank the older value.
 `check-backup` counted expired keys. I also read `export`, `list`, `changes`, `expire` and `import --from`, which take their keys from reads that judge deadlines.
 
-**Cost.** A restore or an export's import that meets a deadline now fails if the machine's clock is over two seconds off. A backup's steps still hold the expired records until its ranges are copied again.
+**Cost.** A restore or an export's import that meets a near deadline now fails if the machine's clock is over two seconds off. A backup's steps still hold the expired records until its ranges are copied again.
 
 **Tests.** `bulk/expired.rs`, with the mutants `restore-puts-expired-keys` and `import-puts-lapsed-keys`.
+
+**A bug of this fix.** Another tester, a model, found that a clock which was ten seconds off stopped both commands at a deadline a day away. The refusal says how far the clocks differ, so the servers' time lies within that much of the machine's. Only a deadline in that span now stops the command before it writes.
+I had guessed that this was all. But every read of a key with a deadline needs a right clock, so a restore's last check can still fail, as for a long list, and as it did in 0.5.0. It then says that the keys are restored but not checked.
+Taking such a key for alive would let a merge delete a live one again. The test is `a_wrong_clock_stops_a_restore_or_an_import_only_at_a_deadline_that_it_leaves_in_doubt`.

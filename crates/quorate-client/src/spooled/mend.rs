@@ -12,7 +12,7 @@ use pollster::block_on;
 use quorate_commands::List;
 
 use super::{DAMAGED, Whole};
-use crate::{Client, Content, Declared, Error, Kind, MAX_VALUE, Pager, Version};
+use crate::{Client, Content, Declared, Error, ErrorKind, Kind, MAX_VALUE, Pager, Version};
 
 /// About the most pieces that it cuts a list into, to compare it.
 const MOST_PIECES: usize = 1 << 18;
@@ -107,13 +107,20 @@ fn compare(old: &Whole, new: &Whole) -> Result<(Vec<Stretch>, usize), Error> {
     Ok((stretches, length))
 }
 
+fn is_refused_for_room(error: &Error) -> bool {
+    error.kind() == ErrorKind::NoRoom && !error.is_outcome_unknown()
+}
+
 impl Client {
     /// Removes from a key what `new` lacks, and gives it the deadline of that. It deletes the key if they share nothing.
-    /// Returns whether the key then holds `new`. It blocks this thread.
+    /// Returns whether the key then holds `new`. A full namespace may refuse a part, which [`fill_to`](Self::fill_to)
+    /// tries again. It blocks this thread.
     pub fn trim_to(&self, new: &Whole) -> Result<bool, Error> {
-        match self.trim(new)? {
-            Some((kept, length)) => Ok(kept.iter().map(Range::len).sum::<usize>() == length),
-            None => self.delete(new.name()).wait().map(|_| false),
+        match self.trim(new) {
+            Ok(Some((kept, length))) => Ok(kept.iter().map(Range::len).sum::<usize>() == length),
+            Ok(None) => self.delete(new.name()).wait().map(|_| false),
+            Err(error) if is_refused_for_room(&error) => Ok(false),
+            Err(error) => Err(error),
         }
     }
 
@@ -152,16 +159,43 @@ impl Client {
         let (stretches, length) = compare(&old, new)?;
         let (kept, positions): (Vec<_>, _) =
             stretches.into_iter().map(|it| (it.old, it.new)).unzip();
-        let is_shared = !kept.is_empty();
-        let remove = move |list: &mut List| {
-            let mut end = before;
-            for stretch in kept.iter().rev().chain([&(0..0)]) {
-                list.remove(stretch.end..end);
-                end = stretch.start;
+        if kept.is_empty() {
+            return Ok(None);
+        }
+        // The last comes first, so that removing one moves none of the rest.
+        let (mut gaps, mut end) = (Vec::new(), before);
+        for stretch in kept.iter().rev().chain([&(0..0)]) {
+            gaps.push(stretch.end..end);
+            end = stretch.start;
+        }
+        let all = gaps.clone();
+        let remove = move |list: &mut List| all.iter().for_each(|gap| list.remove(gap.clone()));
+        match self.edit(new, (Some(version), before), remove) {
+            Err(error) if is_refused_for_room(&error) => {
+                self.remove_what_fits(new, before, gaps).and(Err(error))
             }
-        };
-        Ok((is_shared && self.edit(new, (Some(version), before), remove)?)
-            .then_some((positions, length)))
+            edited => Ok(edited?.then_some((positions, length))),
+        }
+    }
+
+    /// Removes each of these descending gaps by itself. A full namespace refuses one that makes the head longer, and that
+    /// must not hold back the others, whose pages make room.
+    fn remove_what_fits(
+        &self,
+        new: &Whole,
+        mut length: usize,
+        gaps: Vec<Range<usize>>,
+    ) -> Result<(), Error> {
+        for gap in gaps.into_iter().filter(|it| !it.is_empty()) {
+            let removed = gap.len();
+            match self.edit(new, (None, length), move |list| list.remove(gap.clone())) {
+                Ok(true) => length -= removed,
+                Ok(false) => break,
+                Err(error) if is_refused_for_room(&error) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Changes the list of `new`'s key, and gives it that deadline. Returns whether it still had this version and length.

@@ -81,3 +81,24 @@ fn an_import_neither_writes_an_exported_key_that_has_expired_nor_puts_it_over_a_
     succeeds(quorate(&cluster, here, "import changes --overwrite"));
     assert_eq!(client.get("first").wait().unwrap(), None);
 }
+
+#[test]
+fn a_wrong_clock_stops_a_restore_or_an_import_only_at_a_deadline_that_it_leaves_in_doubt() {
+    let cluster = with_a_key(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    put_expiring(&client, ["session", "cart"], Now::read().wall + 3600 * SECOND);
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    succeeds(quorate(&cluster, here, "export e"));
+    // A merge has no last check, whose reads of such keys would need a right clock, like any other.
+    let merge = format!("restore b --identity key --merge{}", signer(&cluster));
+    for line in [merge, "import e".into()] {
+        for shift in ["+10s", "-10s"] {
+            let target = TestCluster::start(1);
+            let run = |shift| shift_clock(&mut command(&target, here, &line), shift).output();
+            fails(run("+2h").unwrap(), "can't tell which keys have expired");
+            assert!(contents(&target).is_empty());
+            succeeds(run(shift).unwrap());
+            assert_eq!(contents(&target).len(), 2);
+        }
+    }
+}

@@ -71,6 +71,23 @@ fn long_lists_that_have_changed_fit_the_quota_that_they_had() {
     assert!(used(&cluster) <= quota);
 }
 
+#[test]
+fn an_edited_list_that_has_filled_its_namespace_is_restored() {
+    let cluster = with_a_key(1);
+    let (client, here, wanted) =
+        (cluster.client(), cluster.dir.path(), Vec::from_iter((0..7000).map(line)));
+    push(&client, "list", &wanted);
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    for edit in 1..30 {
+        client.execute(List::new("list").set(edit * 233, "mistake")).wait().unwrap();
+    }
+    push(&client, "list", &Vec::from_iter((7000..50_000).map(line)));
+    client.sweep_lists().wait().unwrap();
+    limit(&cluster, 90);
+    succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
+    assert!(elements(&client, "list") == wanted);
+}
+
 /// Its pages have left records for a grace, and the new ones have other names.
 #[test]
 #[should_panic(expected = "a write failed")]

@@ -271,7 +271,7 @@ fn prune_beside_a_restore_that_has_said(word: &str) {
 }
 
 #[test]
-fn a_killed_restore_keeps_its_point_and_takes_it_again() {
+fn a_killed_restore_keeps_its_point_and_does_not_choose_it_for_a_later_one() {
     let (cluster, target) = (with_a_key(1), TestCluster::start(1));
     let (client, here) = (cluster.client(), cluster.dir.path());
     client.put("balance", "good").wait().unwrap();
@@ -301,7 +301,13 @@ fn a_killed_restore_keeps_its_point_and_takes_it_again() {
     let elsewhere = restored(&cluster, &target, &format!(" --at {time}"));
     assert_eq!(elsewhere.get("balance").wait().unwrap(), Some("good".into()));
     assert_eq!(bookmarks().len(), 1);
-    succeeds(quorate(&cluster, here, &format!("{restore} --skip-unreadable")));
+    // Nothing shows whether this is a second run, or a restore after another accident.
+    fails(
+        quorate(&cluster, here, &format!("{restore} --skip-unreadable")),
+        &format!("--at {time}"),
+    );
+    assert_eq!(client.get("balance").wait().unwrap(), Some("worse".into()));
+    succeeds(quorate(&cluster, here, &format!("{restore} --skip-unreadable --at {time}")));
     assert_eq!(client.get("balance").wait().unwrap(), Some("good".into()));
     backup.until(|| !old.iter().chain(&bookmarks()).any(|path| path.exists()));
 }

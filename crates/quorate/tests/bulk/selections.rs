@@ -68,6 +68,31 @@ fn a_prefix_that_matches_no_name_is_refused_before_any_write() {
 }
 
 #[test]
+fn an_overwrite_that_deletes_all_keys_of_a_prefix_is_not_refused_halfway() {
+    let cluster = TestCluster::start(1);
+    let script = "quorate put ann/a 1; quorate backup-key key; quorate backup b --recipient key.pub
+        quorate put ann/a 2; quorate put new/a 2";
+    succeeds(shell(&cluster, script));
+    let restore = |options: &str| {
+        let line = "quorate restore b --identity key --overwrite --prefix ann/ --prefix new/";
+        shell(&cluster, &format!("{line} {options}"))
+    };
+    // The first run fails at this record, after its deletes.
+    let thief = rubbish_writer(&cluster);
+    thief.put("obstacle", "rubbish").wait().unwrap();
+    assert!(!restore("").status.success());
+    assert_eq!(cluster.client().get("new/a").wait().unwrap(), None);
+    thief.delete("obstacle").wait().unwrap();
+    succeeds(restore("--skip-unreadable"));
+
+    cluster.client().put("new/a", "3").wait().unwrap();
+    for shard in ["1/2", "2/2"] {
+        fails(restore(&format!("--skip-unreadable --shard {shard}")), "--allow-unmatched");
+    }
+    assert_eq!(cluster.client().get("new/a").wait().unwrap(), Some("3".into()));
+}
+
+#[test]
 fn shards_restore_each_key_once() {
     let (old, new) = (TestCluster::start(1), TestCluster::start(2));
     let (expected, here) = (fill(&old), old.dir.path());

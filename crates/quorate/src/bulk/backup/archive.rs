@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Once;
 use std::thread;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorate_client::Id;
 use quorate_client::cut::{LongLists, Overlay, Record, Settings};
 use quorate_client::keys::{Access, is_possible_key};
@@ -105,12 +105,14 @@ impl Opening {
             let at = self.at.unwrap_or(Micros::MAX);
             let request = scope.map(|scope| Request::new(scope, at));
             let point = self.with_points((&folder, &identity), global, |points| {
-                match Bookmark::all(&folder)?.into_iter().find(|it| Some(it.request) == request) {
-                    Some(begun) => resume(&points, begun),
-                    None if self.at.is_some() => points.find(at),
-                    None => points.newest(scope.is_none()),
-                }
+                if self.at.is_some() { points.find(at) } else { points.newest(scope.is_none()) }
             })?;
+            let is_other =
+                |it: &Bookmark| Some(it.request) == request && it.step != point.step.step;
+            if let Some(begun) = Bookmark::all(&folder)?.into_iter().find(is_other) {
+                let refuse = |points: Points| Ok(two_points(&points, begun, &point));
+                return Err(self.with_points((&folder, &identity), global, refuse)?);
+            }
             bookmark =
                 request.map(|request| (Bookmark { step: point.step.step, request }, Once::new()));
             let open = |part| Vec::from_iter(records(&folder, &identity, part));
@@ -232,15 +234,22 @@ impl Opening {
     }
 }
 
-/// The point of an earlier run. A later one may show the namespace as that run left it.
-fn resume(points: &Points, begun: Bookmark) -> Result<Point> {
-    let other =
-        format!("to take another, pass another --at, or delete {:?}", points.folder.path_of(begun));
-    let point = points.get(begun.step);
-    let point =
-        point.with_context(|| format!("can't read the point of an earlier run; {other}"))?;
-    note(format_args!("An earlier run began to restore the point {}; {other}.", date(point.time)));
-    Ok(point)
+/// Only the operator knows which is meant. The later point may show the namespace as the earlier run left it, and the
+/// earlier one lacks all that was written since.
+fn two_points(points: &Points, begun: Bookmark, later: &Point) -> anyhow::Error {
+    let other = format!(
+        "To restore the later point {}, delete {:?} and run this again",
+        date(later.time),
+        points.folder.path_of(begun)
+    );
+    match points.get(begun.step) {
+        Ok(point) => anyhow!(
+            "nothing is restored, since an earlier run did not finish restoring another point. To \
+             finish that, pass --at {} instead. {other}",
+            date(point.time)
+        ),
+        Err(error) => error.context(format!("can't read the point of an earlier run. {other}")),
+    }
 }
 
 /// Checks a part without reading it.
@@ -293,6 +302,11 @@ impl Archive {
         gone.map_or(Ok(()), |name| {
             bail!("{:?} has been pruned meanwhile", self.folder.path_of(name))
         })
+    }
+
+    /// Whether an earlier run has begun to restore the same keys from this point.
+    pub(crate) fn is_begun(&self) -> Result<bool> {
+        self.bookmark.as_ref().map_or(Ok(false), |it| it.0.is_begun(&self.folder))
     }
 
     /// Ends what [`keep`](Self::keep) began.

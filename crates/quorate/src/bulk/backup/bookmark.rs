@@ -1,7 +1,7 @@
 //! Keeps the point of a restore that has begun to write, also after it was killed.
 //!
 //! A *bookmark* is an empty file in the backup's directory, whose name says all. While it is there, its point is not
-//! pruned, and the same command takes that point again.
+//! pruned, and the same command refuses to take any other.
 
 use std::fmt;
 
@@ -52,6 +52,12 @@ impl Bookmark {
 
     pub(super) fn all(folder: &Folder) -> Result<Vec<Self>> {
         Ok(folder.names()?.iter().filter_map(|name| Self::parse(name)).collect())
+    }
+
+    /// Whether the folder has one for the same keys and point, whichever time was asked for.
+    pub(super) fn is_begun(self, folder: &Folder) -> Result<bool> {
+        let is_same = |it: &Self| (it.step, it.request.scope) == (self.step, self.request.scope);
+        Ok(Self::all(folder)?.iter().any(is_same))
     }
 
     /// Removes it, and those of earlier restores of the same keys, which its own has made pointless.

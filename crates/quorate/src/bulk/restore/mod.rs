@@ -106,7 +106,8 @@ impl Restore {
         let wanted =
             &Wanted::read((&backup, &selection, &matches), (client, cutoff), will_compare)?;
         self.check_signer(&backup, wanted, client)?;
-        if !self.selecting.allow_unmatched {
+        // An earlier run has made this check, and may then have deleted the only names that matched.
+        if !self.selecting.allow_unmatched && !backup.is_begun()? {
             // A merge does nothing to a key that only the namespace has.
             if !self.merge {
                 matches.search(client)?;

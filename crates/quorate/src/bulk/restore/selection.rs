@@ -129,12 +129,16 @@ impl<'a> Matches<'a> {
         })
     }
 
-    /// Notes the names of the whole namespace too, unless all have matched.
+    /// Notes the names of the whole namespace too, unless all have matched. A shard notes only the excluded ones, since
+    /// another shard may have deleted the rest, and each must refuse what any would.
     pub(super) fn search(&self, client: &Client) -> Result<()> {
         let mut scan =
             self.unmatched().next().map(|_| client.scan().heads_only().skip_unreadable());
         while let Some(entry) = scan.as_mut().and_then(|it| it.wait_next()) {
-            self.note(&entry.context("can't look for the prefixes in the namespace")?.name);
+            let name = entry.context("can't look for the prefixes in the namespace")?.name;
+            if !self.selection.is_sharded || self.selection.excluded.begin(&name) {
+                self.note(&name);
+            }
             let mut flags = self.included.iter().chain(&self.excluded);
             scan = scan.filter(|_| flags.any(|it| !it.load(Relaxed)));
         }
@@ -145,10 +149,15 @@ impl<'a> Matches<'a> {
         let mut unmatched = self.unmatched();
         let shown = Vec::from_iter(unmatched.by_ref().take(SHOWN)).join(", ");
         let more = if unmatched.next().is_some() { " and more" } else { "" };
+        let place = if self.selection.is_sharded {
+            ", and a shard's --prefix of one in the backup"
+        } else {
+            ""
+        };
         ensure!(
             shown.is_empty(),
             "nothing is restored, since no name matches {shown}{more}. A prefix must be the start of a \
-             name. If no such key is expected, pass --allow-unmatched"
+             name{place}. If no such key is expected, pass --allow-unmatched"
         );
         Ok(())
     }
