@@ -31,4 +31,4 @@ A gateway can't order two closes that it learns of together, if one is a newcome
 
 ## Tests
 
-Two tests in crates/quorate/tests/commands/gateway/new_connections.rs failed before, and a third checks that half-closing callers are not refused. The mutants are `unaccepted-close-missed` and `unseen-close-counts-as-late`.
+Two tests in crates/quorate/tests/commands/gateway/new_connections.rs failed before, and a third checks that half-closing callers are not refused. The mutants are `unaccepted-close-missed` and `unseen-close-counts-as-late`. The second escaped those tests, whose outcome depends on which task runs first, so order/door.rs has a direct one.

@@ -118,7 +118,9 @@ def paused(processes: list[Process]) -> Iterator[None]:
         process.signal(signal.SIGCONT)
 
 
-def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> None:
+def strand(
+    cluster: Cluster, client: Client, keys: list[str], settle: str, is_ordered: bool
+) -> None:
     """Leaves increments on one member of four, settles without it, and then reads with it.
 
     Random faults seldom do this, since a write that any member accepts soon spreads to the others.
@@ -126,20 +128,24 @@ def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> No
     holder, *others = [replica.process for replica in cluster.replicas]
     # After this the members can promise for a while without their disks.
     client.insist("settle", "SETTLE", keys)
-    # A pipeline would be one transaction, so each increment has a connection of its own.
+    # An ordered pipeline would be one transaction, so there each increment has a connection of its own.
+    parts = [[key] for key in keys] if is_ordered else [keys]
     gateway = cluster.gateways[0]
-    links = [Link(gateway) for _ in keys]
+    links = [Link(gateway) for _ in parts]
     require(all(link.succeeds([("PING",)]) for link in links), "the gateway is down")
     with ThreadPoolExecutor(len(keys)) as threads:
         # The gateway then reads them all at once.
         with paused([gateway]):
-            sent = [threads.submit(it.send, [("INCRBY", key, 1)]) for it, key in zip(links, keys)]
+            sent = [
+                threads.submit(it.send, [("INCRBY", key, 1) for key in part])
+                for it, part in zip(links, parts)
+            ]
             time.sleep(0.1)
             for other in others:
                 other.crash_at_next_write()
         wait_until("three members have crashed", lambda: all(it.has_ended() for it in others))
         gateway.restart()
-    failed = client.record("add", keys, [each.result()[0] for each in sent])
+    failed = client.record("add", keys, [reply for each in sent for reply in each.result()])
     unknown = [key for key, failure in failed.items() if failure is Failure.UNKNOWN]
     with paused([holder]):
         for other in others:
@@ -152,12 +158,13 @@ def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> No
     cluster.wait_until_voting()
 
 
-def check_stranded(binaries: Path, place: Path, settle: str) -> list[str]:
+def check_stranded(binaries: Path, place: Path, settle: str, is_ordered: bool) -> list[str]:
     options = ["--faults", "1", "--liars", "0", "--gateways", "1"]
+    options += [] if is_ordered else ["--unordered-pipelines"]
     with directory(binaries, place) as root, running(binaries, root, *options) as cluster:
         client = Client(cluster, 0, "stranded", 0)
         for keys in client.blocks[:STRANDED_BLOCKS]:
-            strand(cluster, client, keys, settle)
+            strand(cluster, client, keys, settle, is_ordered)
     return client.check(Counter())
 
 
@@ -230,9 +237,10 @@ def main() -> None:
     binaries, stop = args.binaries.resolve(), threading.Event()
     options = f"--faults {args.faults} --liars {args.faults} --attack {args.attack} --gateways 3"
     tally: Counter[str] = Counter()
-    wrong = check_stranded(
-        binaries, args.dir.with_name(f"{args.dir.name}-stranded"), args.settle_with
-    )
+    wrong: list[str] = []
+    for name, is_ordered in [("stranded", True), ("stranded-unordered", False)]:
+        place = args.dir.with_name(f"{args.dir.name}-{name}")
+        wrong += check_stranded(binaries, place, args.settle_with, is_ordered)
     with (
         directory(binaries, args.dir) as root,
         running(binaries, root, *options.split()) as cluster,

@@ -60,3 +60,22 @@ impl Door {
         }
     }
 }
+
+#[tokio::test]
+async fn each_close_that_came_before_a_command_counts_as_earlier_however_many_wait() {
+    use std::os::fd::AsFd;
+    use std::os::unix::net::{UnixListener, UnixStream};
+
+    let (directory, stopping) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+    let (path, now) = (directory.path().join("socket"), tokio::time::Instant::now);
+    let listener = UnixListener::bind(&path).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let arrivals = Arrivals::new(Duration::from_secs(1), || 0, || u64::MAX).unwrap();
+    let door = Door::open(arrivals.clone(), listener.as_fd(), stopping.clone()).unwrap();
+    (0..100).for_each(|_| drop(UnixStream::connect(&path).unwrap()));
+    let remedy = arrivals.sender(0, &stopping).receive(now());
+    for _ in 0..100 {
+        let (_socket, sender) = door.next(|| {}).await.unwrap();
+        assert!(sender.receive(now()).earliest < remedy.at && sender.has_ended());
+    }
+}

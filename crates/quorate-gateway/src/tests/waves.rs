@@ -124,15 +124,24 @@ async fn a_write_of_unknown_outcome_is_ended_before_the_next_command() {
         ("SET a 1", Fate::Stalled, &["settle", "get"][..]),
         ("MSET a 1 b 1", Fate::Undecided, &["resolve", "get"]),
         ("MSET a 1 b 1", Fate::Stalled, &["settle", "get"]),
+        ("SET a 1|SET b 1", Fate::Undecided, &["resolve", "settle", "get"]),
     ] {
         let gateway = Gateway::new();
         let mut peer = gateway.connect();
         gateway.script([fate]);
         assert!(peer.codes(write).await.split('|').all(|code| code == "-UNKNOWN"));
+        // A retired connection ends its doubt without waiting for a command, ahead of a settle of no key.
+        let is_retired = write.contains('|');
+        let mut seen = if is_retired { gateway.started().split_off(1) } else { Vec::new() };
         sleep(DEFAULT_TIMEOUT).await;
-        gateway.started();
+        seen.extend(gateway.started().into_iter().filter(|_| is_retired));
         assert_eq!(peer.codes("GET other").await, "$-1");
-        assert_eq!(gateway.started(), started, "{write}");
+        seen.extend(gateway.started());
+        assert_eq!(seen, started, "{write}");
+        if is_retired {
+            assert_eq!(peer.codes("INCR a").await, "-NOTAPPLIED");
+            peer = gateway.connect();
+        }
         assert!(
             write != "MSET a 1 b 1"
                 || gateway.state().settled.len() == 2 * usize::from(started[0] == "settle")
@@ -202,6 +211,21 @@ async fn a_command_that_is_at_fault_fails_alone_and_in_its_place() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_part_of_a_pipeline_runs_while_a_write_stays_in_doubt() {
+    for fate in [Fate::Stalled, Fate::Hung, Fate::Outage, Fate::Shed(0)] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        gateway.state().usual_fate = Some(Fate::Stalled);
+        assert_eq!(peer.codes("SET a 1").await, "-UNKNOWN");
+        sleep(DEFAULT_TIMEOUT).await;
+        gateway.started();
+        gateway.state().usual_fate = Some(fate);
+        assert_eq!(peer.codes("DEL lock|GET b").await, "-NOTAPPLIED|-NOTAPPLIED");
+        assert!(gateway.started().iter().all(|kind| *kind == "settle"), "{fate:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_write_follows_one_that_failed_through_no_fault_of_its_own() {
     for fate in [Fate::Shed(0), Fate::Outage, Fate::Needs(2000), Fate::Unknown, Fate::WrongClock] {
         // The first two of the last are served by one lane, in two operations.
@@ -212,10 +236,17 @@ async fn no_write_follows_one_that_failed_through_no_fault_of_its_own() {
             let mut peer = gateway.connect();
             peer.ask("SET lock 1").await;
             gateway.script([fate]);
-            let codes = peer.codes(&format!("{first}|PING|DEL lock|SET c 1")).await;
-            let (_, rest) = codes.split_once("|+PONG|").unwrap();
-            assert_eq!(rest, "-NOTAPPLIED|-NOTAPPLIED", "{first} {fate:?}");
-            assert!(!codes.contains("+OK"), "{first} {fate:?}");
+            let commands = format!("{first}|PING|DEL lock|SET c 1");
+            let codes = peer.codes(&commands).await;
+            for (command, code) in commands.split('|').zip(codes.split('|')).skip(1) {
+                let allowed: &[_] = match command {
+                    "PING" => &["+PONG"],
+                    "SETTLE z" => &["$-1", "-NOTAPPLIED"],
+                    "SETTLE lock" => &["$1", "-NOTAPPLIED"],
+                    _ => &["-NOTAPPLIED"],
+                };
+                assert!(allowed.contains(&code), "{command} of {first} {fate:?}: {codes}");
+            }
             assert_eq!(gateway.connect().codes("DEL lock").await, ":1", "{first} {fate:?}");
         }
     }

@@ -151,6 +151,13 @@ impl Event {
 
 /// The first sign in a record that a connection's commands took effect out of order.
 fn disorder(record: &[Vec<Event>]) -> Option<String> {
+    let (of_writes, of_reads) = signs(record);
+    of_writes.or(of_reads)
+}
+
+/// The first such sign among its writes, and the first among its reads.
+fn signs(record: &[Vec<Event>]) -> (Option<String>, Option<String>) {
+    let mut of_writes = None;
     let mut seen = HashSet::new();
     for event in record.iter().flatten() {
         if let Event::Read { owner, found } = event {
@@ -165,7 +172,9 @@ fn disorder(record: &[Vec<Event>]) -> Option<String> {
             let &Event::Write { key, outcome, pipeline } = event else { continue };
             if outcome == Outcome::Saved || seen.contains(&(own, number)) {
                 if outcome == Outcome::NotApplied || failed == Some(pipeline) {
-                    return Some(format!("write {number} of {own} took effect after a refusal"));
+                    of_writes.get_or_insert(format!(
+                        "write {number} of {own} took effect after a refusal"
+                    ));
                 }
                 applied.entry((own, key)).or_default().push(number);
             }
@@ -179,7 +188,10 @@ fn disorder(record: &[Vec<Event>]) -> Option<String> {
             let Event::Read { owner, found } = event else { continue };
             let latest = found.iter().map(|(_, value)| *value).max().unwrap_or(0);
             if *owner == own && latest > number {
-                return Some(format!("read {number} of {own} saw its later write {latest}"));
+                return (
+                    of_writes,
+                    Some(format!("read {number} of {own} saw its later write {latest}")),
+                );
             }
             let reached = reached.entry(owner).or_insert(0);
             *reached = if *owner == own { number } else { latest.max(*reached) };
@@ -187,14 +199,15 @@ fn disorder(record: &[Vec<Event>]) -> Option<String> {
                 let writes = applied.get(&(*owner, *key)).map_or(&[][..], Vec::as_slice);
                 let next = writes.get(writes.partition_point(|write| write <= value));
                 if let Some(missed) = next.filter(|next| *next <= reached) {
-                    return Some(format!(
+                    let sign = format!(
                         "read {number} of {own} missed write {missed} of {owner}, which had got to {reached}"
-                    ));
+                    );
+                    return (of_writes, Some(sign));
                 }
             }
         }
     }
-    None
+    (of_writes, None)
 }
 
 /// Records the callers' pipelines for as long as `meanwhile` runs.
@@ -252,6 +265,7 @@ fn each_connection_keeps_its_order_under_faults() {
 fn the_check_rejects_unordered_pipelines() {
     // A later record on the same cluster would find an earlier one's values.
     let record = || record(&mut start(true), |cluster, load| load.advance(cluster, 100));
-    // On a busy machine a write can time out, and a record's first sign is then the write that has followed it.
-    assert!((0..10).any(|_| disorder(&record()).is_some_and(|it| it.starts_with("read"))));
+    // On a busy machine a write can time out too, and be followed by another.
+    let found = (0..10).map(|_| signs(&record())).find(|it| *it != (None, None));
+    assert!(found.is_some_and(|(_, of_reads)| of_reads.is_some()));
 }

@@ -63,9 +63,7 @@ fn no_commit_is_confirmed_in_a_segment_that_was_deleted_moved_or_replaced_by_a_c
 
 #[test]
 fn an_idle_store_notices_that_any_of_its_files_is_gone() {
-    let upgraded = Image::fixture("log-3").restore();
-    drop(open(upgraded.path()));
-    let image = Image::of(upgraded.path());
+    let image = Image::fixture("log-3");
     let needed = Vec::from_iter(image.0.keys().filter(|name| *name != Path::new(RESERVE)));
     assert!(needed.len() > 3 && needed.iter().any(|name| *name == Path::new("bitmap.0")));
     let stores = Vec::from_iter(needed.into_iter().map(|name| {
@@ -73,11 +71,13 @@ fn an_idle_store_notices_that_any_of_its_files_is_gone() {
         // Compaction may retire a segment, whose file is then needed no more.
         let options = Options { slack_percent: 10_000, ..options() };
         let store = quorate_store::open(&dir, options).unwrap();
-        fs::remove_file(dir.path().join(name)).unwrap();
+        // The open has renamed the format's file.
+        let name = name.to_str().unwrap().replace("log-3", "log-4");
+        fs::remove_file(dir.path().join(&name)).unwrap();
         (name, store, dir)
     }));
     for (name, mut store, _dir) in stores {
-        eventually(|| store.reader.missing_file() == name.to_str());
+        eventually(|| store.reader.missing_file() == Some(&name));
         let failed = store.writer.commit(&Commit::default(), || panic!("it is not durable"));
         assert!(matches!(failed, Err(CommitError::Failed(_))), "{failed:?}");
     }

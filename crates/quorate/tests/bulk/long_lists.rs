@@ -198,7 +198,10 @@ pub fn list_with_a_page(cluster: &TestCluster) -> Vec<u8> {
     client.put("sound", "1").wait().unwrap();
     let mut scan = client.scan().with_hidden_keys();
     let mut entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
-    entries.find(|it| it.name != b"list" && it.value.len() >= 10_000).unwrap().name
+    entries
+        .find(|it| it.kind == quorate_client::Kind::Hidden && it.value.len() >= 10_000)
+        .unwrap()
+        .name
 }
 
 #[test]

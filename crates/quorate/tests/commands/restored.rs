@@ -218,12 +218,13 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
 
+    // The search after a restore leaves one note, and `reopen` has written the owner's register.
+    eventually("the search is over", || client(&dev).sweep_lists().wait().is_ok());
     let mut admin = operator_home(&dev.path("cluster")).admin().unwrap();
     eventually("the old owners let go", || {
         let usages = admin.usage(None, Duration::from_secs(2));
         let keys = usages.values().flatten().flatten().map(|usage| usage.keys as usize);
-        // After a restore, a writer may have noted its search for locks.
-        usages.values().all(Result::is_ok) && [4 * KEYS, 4 * (KEYS + 1)].contains(&keys.sum())
+        usages.values().all(Result::is_ok) && keys.sum::<usize>() == 4 * (KEYS + 2)
     });
 }
 

@@ -227,7 +227,7 @@ impl Operator<'_> {
         }
         let files = if error.contains("move that out") {
             error.split('"').skip(1).step_by(2).map(PathBuf::from).collect()
-        } else if error.contains("don't belong together") || error.contains("nor a store") {
+        } else if error.contains(quorate_store::BEFORE_STARTING_EMPTY) {
             files_under(&self.fleet[name].config.data_dir)?
         } else if error.contains("Permission denied") {
             // The slip that took the permission away gives it back.

@@ -82,6 +82,7 @@ fn pay(
     is_over: &AtomicBool,
 ) -> Vec<(String, String)> {
     let (Peer(mut stream), mut payments) = (Peer::connect(at), Vec::new());
+    let mut has_failed = false;
     while !is_over.load(Relaxed) {
         let key = format!("paid:{caller}:{}", payments.len());
         let commands = match payments.len() % 2 {
@@ -91,6 +92,7 @@ fn pay(
         _ = stream.get_mut().write_all(commands.as_bytes());
         let (mut last, mut lines) = (String::new(), (&mut stream).lines().map_while(Result::ok));
         let is_whole = lines.any(|line| {
+            has_failed |= line.starts_with("-NOTAPPLIED") || line.starts_with("-UNKNOWN");
             let is_end = line == "+PONG";
             last = if is_end { std::mem::take(&mut last) } else { line };
             is_end
@@ -99,8 +101,8 @@ fn pay(
         payments.push((key, if is_whole { last } else { String::new() }));
         // A gateway closes a connection whose pipeline has failed.
         if !is_whole {
-            let Ok(Peer(new)) = Peer::try_connect(at) else { break };
-            stream = new;
+            let Some(Ok(Peer(new))) = has_failed.then(|| Peer::try_connect(at)) else { break };
+            (stream, has_failed) = (new, false);
         }
     }
     payments
