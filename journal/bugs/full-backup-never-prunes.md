@@ -8,3 +8,6 @@
 The empty step repeats the last one's `patched`, or it would hide a gap.
 
 **Test.** `a_backup_that_has_no_room_for_its_changes_still_prunes` limits the size of files. A disk with no room even for the step was tried only with the tester's script, which needs a mount.
+
+**What is left.** Another tester, a model, filled a disk of 32 MB with a backup of 10 MB before its second full copy had ended. All points then need the first copy, so nothing can be pruned. Disks of 45 MB and more recovered.
+Making room would delete the only whole copy before another exists. It was found too late to try a design that replaces one range at a time. The manual now says how much room to give, and [a script](../../tests/known-issues/a_shorter_keep_frees_nothing_on_a_disk_with_one_full_copy.py) shows it.
