@@ -24,6 +24,15 @@ A link in a writable directory to a read-only medium would have stopped `rotate`
 If an outdated copy has reopened and rotated, the copy with the latest record must run `reopen` before any other command, which would take the newer rotation for the whole history.
 Refusing those commands would block a revocation, so that stays, as `known_issue_another_command_forgets_an_erased_rotation_once_an_outdated_copy_has_reopened`.
 
+**A regression of this fix.** A second tester, a model, always named the owner's file through a link, revoked a thief, and pointed the link at another copy of the file. After a restore `reopen` found no record, and advised `--keep-all` "if the data key was never rotated". It never was, so the thief read again.
+The fix had written beside a link only if a record was there already or the file's own medium was read-only, where 0.5.0 always did. We had wrongly taken a link's target for the more lasting name. The advice left out revocations in 0.5.0 too.
+The record now also goes beside the link that is named, if that can be written, and the advice has the manual's condition. That costs one more small write.
+`a_link_that_is_pointed_at_another_copy_keeps_its_rotation_record` and `reopening_with_no_record_advises_keeping_all_only_if_nobody_was_revoked` failed before.
+`OWNER_FILE.issued` still lies only beside the file, so it must move with that, or a `revoke` that never finished is forgotten.
+
+**An interrupted `revoke`.** The same tester ended one with Ctrl-C while it waited for a silent server. The servers then have a charter that the record lacks, so after a restore `reopen` calls the only record out of date, and needs `--keep`. That is open, and lets nobody in.
+`has_missed_a_charter` could excuse the revocations that `OWNER_FILE.issued` lists as begun. We did not loosen that guard with no time for a tester to try it.
+
 **The tests** are in `rotation::records`. Each failed with the program of 0.5.0. The mutants are `closed-charter-is-recorded` and `reopening-asks-no-server`.
 
 **The cost.** `reopen` takes a few more rounds. An owner whose record is out of date must now give `--keep`, as the manual already said.

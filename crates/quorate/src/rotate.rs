@@ -165,8 +165,8 @@ pub(crate) fn reopen(
         ensure!(
             session.rotator.certificate().is_some(),
             "nothing was done, since only the rotation record shows whom the owner has shut out, and {} \
-             can't be read. Name the credentials to let in with --keep. If the data key was never \
-             rotated, add --keep-all instead",
+             can't be read. Name the credentials to let in with --keep. If you have never revoked, \
+             rotated or reopened in this namespace, add --keep-all instead",
             session.records.own.display()
         );
         ensure!(

@@ -75,7 +75,8 @@ impl<'a> Records<'a> {
     }
 
     /// Writes `latest` beside the file, and over each record elsewhere, so that none is left out of date.
-    /// If the file's own medium can't be written, the record goes beside the link that named it.
+    /// It also goes beside the link that named the file, which may later lead to another copy. Either of those two
+    /// places is enough, since the other's medium may be read-only.
     pub(crate) fn update(&self, latest: &EraCertificate) -> Result<(), Error> {
         let edition = |it: &EraCertificate| it.charter().map(|it| it.edition());
         // Another command may have recorded a later one meanwhile.
@@ -84,10 +85,11 @@ impl<'a> Records<'a> {
             Ok(it) if edition(&it) >= edition(latest) => Ok(true),
             _ => write_public(path, KIND, latest).map(|()| true),
         };
-        let own = write(&self.own).or_else(|error| match &self.others[..] {
+        let own = write(&self.own);
+        let own = match &self.others[..] {
             [link, _, ..] if write(link).is_ok_and(|has_it| has_it) => Ok(true),
-            _ => Err(error),
-        });
+            _ => own,
+        };
         self.others().map(|(path, _)| write(path)).fold(own, Result::and).map(drop)
     }
 }

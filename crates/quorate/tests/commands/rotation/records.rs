@@ -81,6 +81,26 @@ fn a_rotation_record_beside_a_link_counts_and_is_kept_up_to_date() {
 }
 
 #[test]
+fn a_link_that_is_pointed_at_another_copy_keeps_its_rotation_record() {
+    let mut dev = start();
+    with_each_disk(&mut dev, copy);
+    dev.run("namespace revoke thief --owner link").ok();
+    fs::remove_file(dev.path("link")).unwrap();
+    symlink("copy", dev.path("link")).unwrap();
+    restore_copies(&mut dev);
+    dev.run("namespace reopen --owner link").ok();
+    dev.run("--config thief.toml get key").fails(2, "revoked");
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+}
+
+#[test]
+fn reopening_with_no_record_advises_keeping_all_only_if_nobody_was_revoked() {
+    let dev = start();
+    dev.run("cluster restore --group 0").ok();
+    dev.run("namespace reopen --owner copy").fails(2, "never revoked, rotated or reopened");
+}
+
+#[test]
 fn a_rotation_record_that_the_servers_show_to_be_out_of_date_lets_nobody_in() {
     let mut dev = start();
     dev.run("namespace rotate --owner copy --keep kept thief").ok();
