@@ -27,7 +27,7 @@ Refusing those commands would block a revocation, so that stays, as `known_issue
 **A regression of this fix.** A second tester, a model, always named the owner's file through a link, revoked a thief, and pointed the link at another copy of the file. After a restore `reopen` found no record, and advised `--keep-all` "if the data key was never rotated". It never was, so the thief read again.
 The fix had written beside a link only if a record was there already or the file's own medium was read-only, where 0.5.0 always did. We had wrongly taken a link's target for the more lasting name. The advice left out revocations in 0.5.0 too.
 The record now also goes beside the link that is named, if that can be written, and the advice has the manual's condition. That costs one more small write.
-`a_link_that_is_pointed_at_another_copy_keeps_its_rotation_record` and `reopening_with_no_record_advises_keeping_all_only_if_nobody_was_revoked` failed before.
+`a_link_that_is_pointed_at_another_copy_keeps_its_rotation_record` and `reopening_with_no_record_advises_keeping_all_only_if_nobody_was_revoked` failed before. The mutant `link-has-no-rotation-record` is the old rule.
 `OWNER_FILE.issued` still lies only beside the file, so it must move with that, or a `revoke` that never finished is forgotten.
 
 **An interrupted `revoke`.** The same tester ended one with Ctrl-C while it waited for a silent server. The servers then have a charter that the record lacks, so after a restore `reopen` calls the only record out of date, and needs `--keep`. That is open, and lets nobody in.
