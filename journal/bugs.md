@@ -56,6 +56,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Workers | With 32 endless scripts on a gateway, other scripts that need over 10 ms wait and can time out | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
 | Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
 | Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
+| A thief in a full index | Its own client can send identity writes, or other keys to each member, past the room that repair has. A member that was down then stays behind, and `revoke` waits while another is down | [full-index-blocks-a-revocation](bugs/full-index-blocks-a-revocation.md) |
 | Voided record | If one member alone has a record that a rotation before 0.4.0 voided, and another is out at the upgrade, the rebuild or replacement of that other stalls. Calls on the key and listings fail | Nothing: [voided-record-stalls-a-rebuild](bugs/voided-record-stalls-a-rebuild.md) |
 | Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
