@@ -10,10 +10,10 @@ Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug th
 | Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses. With the recipes, Celery still drops one whose record a full namespace refuses, and Dramatiq a next step or a callback | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
 | Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close, and node-redis by default sends what it had yet to write. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
 | phpredis's limits | A key or a value past its limit gets `ERR`, which phpredis hides. Programs that give no name match on that code, and nothing tells them from phpredis | [phpredis-hides-a-limit](bugs/phpredis-hides-a-limit.md) |
-| A6 | Read errors that last through a start pass for bad sectors. A full disk, or a copy that has yet to serve, keeps no way back from that, so on more than f members `salvage` loses keys that can be read again. **It has no test, and so no line in the README** | [undoing-a-rescue](undoing-a-rescue.md) |
+| A6 | Read errors that last through a start pass for bad sectors. A full disk, or a copy that has yet to serve, keeps no way back from that, so on more than f members `salvage` loses keys that can be read again. **It has no test** | [undoing-a-rescue](undoing-a-rescue.md) |
 | Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
 | Closing a namespace | Once an outdated copy of the owner's file has reopened, `share` or `revoke` with the latest copy takes that rotation for the whole history. A lost member that is down when an offline salvage is delivered is not held | [reopen-trusts-a-partial-record](bugs/reopen-trusts-a-partial-record.md), [salvage-leaves-a-namespace-open](bugs/salvage-leaves-a-namespace-open.md) |
-| A repeated data key | If clocks were fast only after a restore's copies were made, and the owner's record is lost, a later rotation repeats an erased key if it begins in the very second of that one's number. **It has no test, and so no line in the README** | [reopening-repeats-a-data-key](bugs/reopening-repeats-a-data-key.md) |
+| A repeated data key | If clocks were fast only after a restore's copies were made, and the owner's record is lost, a later rotation repeats an erased key if it begins in the very second of that one's number. **It has no test** | [reopening-repeats-a-data-key](bugs/reopening-repeats-a-data-key.md) |
 | Going back | 0.5.0 changed its ledgers and kept the format's name, so 0.4.1 takes them for damage | Neither can be changed: [old-release-calls-an-upgraded-store-damaged](bugs/old-release-calls-an-upgraded-store-damaged.md) |
 |  | A Redis that is at its `maxmemory`, and has an eviction policy, evicts a few keys for the connection of `import --from` before that refuses it | Any connection does that |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md) |
@@ -70,9 +70,9 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
 | Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting. `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots | [switch-without-room](bugs/switch-without-room.md) |
 | Wrong addresses | `status` and `audit` have no client thread, so they never replace a cached map | [wrong-addresses-strand-clients](bugs/wrong-addresses-strand-clients.md) |
-| Liars' CPU | A liar's refused peer requests, and its endless pages of true reports, are read outside any pace. Each was measured once, on a test build: a fifth of a core of each member, and 70% of one member's core with three liars. No call failed. **They have no test, and so no line in the README** | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md), [invented-head-starts-time-out-a-group](bugs/invented-head-starts-time-out-a-group.md) |
+| Liars' CPU | A liar's refused peer requests, and its endless pages of true reports, are read outside any pace. Each was measured once, on a test build: a fifth of a core of each member, and 70% of one member's core with three liars. No call failed. **They have no test** | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md), [invented-head-starts-time-out-a-group](bugs/invented-head-starts-time-out-a-group.md) |
 | Exposed secrets | The refusal of a secret that anyone can read also ends a restart in place from 0.5.0, which took such a file | [changeable-users-file-is-taken](bugs/changeable-users-file-is-taken.md) |
-| Small servers | The limits on credentials, revocations, open writes and waiting prepares don't shrink with a server's memory, so namespaces that fill them can take a small one past `memory_bytes`. This comes from reading. **It has no test, and so no line in the README** | [memory-bounds](memory-bounds.md) |
+| Small servers | The limits on credentials, revocations, open writes and waiting prepares don't shrink with a server's memory, so namespaces that fill them can take a small one past `memory_bytes`. This comes from reading. **It has no test** | [memory-bounds](memory-bounds.md) |
 | Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Restores in little room | The pages of a deleted list leave records for a grace, and the restored ones have other names | [overwriting-in-little-room](overwriting-in-little-room.md) |

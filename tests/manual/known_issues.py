@@ -1,6 +1,7 @@
 """Fails unless each of the README's known issues links to tests that are expected to fail.
 
 A link's title names the test, unless the whole file is one. Each such test must be linked too.
+A line whose bug has yet to be given a test must say so.
 """
 
 import re
@@ -15,6 +16,7 @@ MARKED = {
 }
 # tests/known-issues/run fails unless each of these shows its bug.
 SCRIPTS = ["tests/known-issues/*.py", "tests/known-issues/by-hand/*.py"]
+UNTESTED = "It has no test yet."
 
 tests = {str(path.relative_to(ROOT)) for pattern in SCRIPTS for path in ROOT.glob(pattern)} | {
     f'{path.relative_to(ROOT)} "{name}"'
@@ -26,7 +28,7 @@ section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1]
 complaints = ["The known issues must end the README."] if "\n## " in section else []
 for line in section[section.index("\n### ") :].splitlines():
     links = re.findall(r"\[(?:Test|\d)\]\(([^)]+)\)", line)
-    if line and not line.startswith("### ") and not links:
+    if line and not line.startswith("### ") and not links and not line.endswith(UNTESTED):
         complaints.append(f"This line links to no test: {line}")
     complaints += [f"This is no test that must fail: {it}" for it in links if it not in tests]
 

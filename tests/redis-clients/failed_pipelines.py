@@ -222,6 +222,9 @@ class FailedPipelines(unittest.TestCase):
             with self.subTest(library):
                 self.check(attempt(caller, caller.options))
 
+    def test_a_short_pipeline_is_as_safe_under_the_defaults_of_node_redis(self) -> None:
+        self.check(attempt(callers()["node-redis"], ""))
+
     def test_known_issue_ioredis_by_default_sends_the_rest_again(self) -> None:
         with self.assertRaisesRegex(AssertionError, "too late"):
             self.check(attempt(callers()["ioredis unawaited"], ""))
