@@ -70,6 +70,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
 | Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting. `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots | [switch-without-room](bugs/switch-without-room.md) |
 | Wrong addresses | `status` and `audit` have no client thread, so they never replace a cached map | [wrong-addresses-strand-clients](bugs/wrong-addresses-strand-clients.md) |
+| A starved copy | One follower's unpaced pulls take the share of all, and a peer that gives one write at a time holds a merge's keys. A fix was built, and undone | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md) |
 | Liars' CPU | A liar's refused peer requests, and its endless pages of true reports, are read outside any pace. Each was measured once, on a test build: a fifth of a core of each member, and 70% of one member's core with three liars. No call failed. **They have no test** | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md), [invented-head-starts-time-out-a-group](bugs/invented-head-starts-time-out-a-group.md) |
 | Exposed secrets | The refusal of a secret that anyone can read also ends a restart in place from 0.5.0, which took such a file | [changeable-users-file-is-taken](bugs/changeable-users-file-is-taken.md) |
 | Small servers | The limits on credentials, revocations, open writes and waiting prepares don't shrink with a server's memory, so namespaces that fill them can take a small one past `memory_bytes`. This comes from reading. **It has no test** | [memory-bounds](memory-bounds.md) |

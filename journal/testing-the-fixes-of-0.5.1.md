@@ -58,3 +58,10 @@ Three more costs were each seen once, on busy cores:
 - A busy key whose scripts mostly write nothing lost 29% of its rate at a round trip of 20 ms, since [reads no longer lock absent keys](bugs/reads-store-records.md).
 - Ordered bulk writes at 30 ms, on two or three shared cores, failed in 6 of 8 starts, where 0.5.0 failed in 2 of 6. One late wave now [closes its connection](failed-pipelines.md), and so fails all that waits on it.
 - A stopping gateway closes a waiting pop with no reply. A restart during a stall lost 3 of 1,088 elements so, which was not compared with 0.5.0.
+
+## Checks of the whole
+
+On d326cbb6, with the release build, every stage of `tests/promises/run` passed, and so did 4,000 new seeds from 955000000. The stages that upgrade from an earlier release were not run.
+Of 64 new or moved mutants, 62 were caught. One escaped and one had a test that failed by itself. Both tests were then mended, but those mutants were not run again.
+
+The whole suite then showed that [the fix of a starved copy](bugs/a-followers-pulls-starve-a-copy.md) failed two of the simulator's tests, and it was undone.

@@ -1,5 +1,7 @@
 # One follower's pulls starved a newcomer's copy
 
+**It is still open.** The fix below was undone, and is [kept as a patch](../../experiments/followers-take-turns.patch). Its tests are now expected to fail, under names that say what goes wrong. The last section has the reason.
+
 **Found by** a tester, a model, with a mock of one faulty server among four.
 
 **How it showed.** The mock asked again for the reports of 16,384 namespaces that don't exist, and then for the 64 pages that held them. A copy of 500,000 keys had reached 200,000 after 30 s, and took 1.7 s without that. Listings that named those namespaces slowed it sevenfold.
@@ -28,3 +30,10 @@ With 100,000 keys, single runs took 29 s beside the pulls and 18 s beside the lo
 
 **The main job.** `wallet-light` at 2,000 calls a second beside three `mixed` liars, in debug builds on busy cores, took the honest servers 369, 412 and 396 µs a call with this and the other fixes for liars, and 408, 399 and 413 µs without. The two builds also differed by other commits.
 1,500 new seeds from 953000000 passed.
+
+**Why it was undone.** It was never shown to work on the real programs, and it failed two of the simulator's tests, which its author had not run.
+
+- Beside slow liars, clients made 5.3% more requests than without them, where the test allows 5%. Over six seeds, the share was 3.4 to 6.0% without the fix and 4.3 to 6.3% with it. So the system is at that limit either way, and any change of timing can cross it.
+- Seed 2429 stalled. A newcomer needed one of two liars to verify a namespace with no keys, and both were still following their peers there. That looks like [the stalled merges](../stalled-seeds.md) that other seeds show, but it was not traced further. 4,000 new seeds had no failure with the fix.
+
+Both pass without the patch. To bring it back, first have slow liars cost fewer requests, and trace that seed with the patch applied.

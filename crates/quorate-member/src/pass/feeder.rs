@@ -9,7 +9,6 @@ use super::namespaces::Namespaces;
 use super::outgoing::Outgoing;
 use super::pace::{DISK_WAIT, Pace, Step};
 use super::ration;
-use super::turns::Turns;
 use super::view::Context;
 use crate::acceptor::PREFETCHED;
 use quorate_protocol::crypto::{Digest, HashDomain};
@@ -90,9 +89,8 @@ type Served<T> = Poll<Result<T, Damaged>>;
 
 pub(super) struct Feeder {
     feeds: BTreeMap<NodeId, Feed>,
-    /// Each follower's requests are served in order.
+    /// The followers take turns, and each one's requests are served in order.
     requests: VecDeque<(NodeId, VecDeque<Request>)>,
-    turns: Turns,
     /// Marks its cursors. Another's may be of a feed that has since been rolled back.
     issuer: u64,
     outgoing: Outgoing,
@@ -106,9 +104,7 @@ pub(super) struct Feeder {
 fn is_fit(request: &Request) -> bool {
     match request {
         Request::Open(_) => true,
-        Request::Pull { again, list, .. } => {
-            again.len() <= MAX_REPORTS && list.len() <= MAX_NAMESPACES
-        }
+        Request::Pull { again, list, .. } => again.len().max(list.len()) <= MAX_NAMESPACES,
         Request::Lookup { ids, expected, .. } => {
             ids.len() <= MAX_ASKED
                 && expected.as_ref().is_none_or(|runs| runs.len() == ids.len().div_ceil(RUN))
@@ -121,15 +117,6 @@ fn is_fit(request: &Request) -> bool {
 /// Receipts and reports are never held back, since other members' writes wait for them to become final.
 fn is_paced(request: &Request) -> bool {
     !matches!(request, Request::Pull { again, list, entries: 0 } if again.is_empty() && list.is_empty())
-}
-
-/// What a request takes of its follower's ration, whatever the reply holds.
-fn names_in(request: &Request, namespaces: &Namespaces) -> u64 {
-    match request {
-        Request::Open(_) => namespaces.len() as u64,
-        Request::Pull { again, list, .. } => (again.len() + list.len()) as u64,
-        _ => 0,
-    }
 }
 
 /// What a reply takes of its follower's ration.
@@ -148,21 +135,11 @@ fn keys_in(request: &Request, body: &Body, bytes: u64) -> u64 {
     }
 }
 
-/// What writes share is sent once, and still takes time for each.
-fn bytes_in(body: &Body) -> u64 {
-    let bytes = match body {
-        Body::Writes(writes) => borsh::object_length(writes),
-        other => borsh::object_length(other),
-    };
-    bytes.unwrap_or(0) as u64
-}
-
 impl Feeder {
     pub(super) fn new((issuer, serial): (u64, u64), settings: &Settings) -> Self {
-        let ((feeds, requests, turns, receipted), outgoing) =
-            (Default::default(), Outgoing::new(serial));
+        let ((feeds, requests, receipted), outgoing) = (Default::default(), Outgoing::new(serial));
         let pace = Pace::new(settings.repair_percent, settings.least_ration);
-        Self { feeds, requests, turns, issuer, outgoing, receipted, stalled_until: 0, pace }
+        Self { feeds, requests, issuer, outgoing, receipted, stalled_until: 0, pace }
     }
 
     pub(super) fn request(&mut self, follower: NodeId, request: Request) -> Result<(), Offence> {
@@ -219,8 +196,7 @@ impl Feeder {
     /// When a follower's request may be served.
     fn due(&self, follower: NodeId, request: &Request) -> Micros {
         if is_paced(request) {
-            let rested = self.turns.rested_at(follower).min(self.pace.paced_until());
-            self.pace.ready().max(self.pace.rationed_until(follower)).max(rested)
+            self.pace.ready().max(self.pace.rationed_until(follower))
         } else {
             0
         }
@@ -237,31 +213,17 @@ impl Feeder {
         namespaces: &Namespaces,
         out: &mut Vec<Output>,
     ) -> Result<(), Damaged> {
-        let (mut served, mut requests) = (VecDeque::new(), std::mem::take(&mut self.requests));
-        requests.make_contiguous().sort_by_key(|it| self.turns.place(it.0));
-        // The first place of those that have been served, and have more that they could be given at once.
-        let mut first = Micros::MAX;
-        for (follower, mut queue) in requests {
-            let has_turn = !is_paced(&queue[0]) || self.turns.place(follower) <= first;
-            if has_turn && self.due(follower, &queue[0]) <= cx.now {
-                let (was_paced, step) = (is_paced(&queue[0]), Step::timed(cx));
-                self.pace.charge(cx.now, follower, names_in(&queue[0], namespaces));
+        let mut served = VecDeque::new();
+        for (follower, mut queue) in std::mem::take(&mut self.requests) {
+            if self.due(follower, &queue[0]) <= cx.now {
                 let reply = self.serve(cx, namespaces, follower, &mut queue[0])?;
-                let bytes = if let Poll::Ready((_, body)) = &reply { bytes_in(body) } else { 0 };
-                self.spend(cx.now, follower, was_paced, step.elapsed(cx) + bytes / SENT_PER_MICRO);
                 if let Poll::Ready((reports, body)) = reply {
-                    let passed = self.feeds.get_mut(&follower).map_or(0, |it| it.take_passed(cx));
-                    let keys = reports.len() as u64 + keys_in(&queue[0], &body, bytes) + passed;
-                    self.pace.charge(cx.now, follower, keys);
                     let (epoch, incarnations) = (cx.view.group().epoch, cx.view.shown());
                     out.push(Output::Answer(
                         follower,
                         Reply { epoch, incarnations, reports, body },
                     ));
                     queue.pop_front();
-                    if was_paced && queue.front().is_some_and(is_paced) {
-                        first = first.min(self.turns.place(follower));
-                    }
                     served.extend((!queue.is_empty()).then_some((follower, queue)));
                     continue;
                 }
@@ -271,16 +233,6 @@ impl Feeder {
         }
         self.requests.append(&mut served);
         Ok(())
-    }
-
-    /// What is never held back takes nothing of the share, or one follower could leave the others none.
-    fn spend(&mut self, now: Micros, follower: NodeId, is_paced: bool, effort: Micros) {
-        if is_paced {
-            self.pace.spend(now, effort);
-            self.turns.served(follower, effort);
-        } else if now < self.pace.paced_until() {
-            self.turns.rest(now, follower, self.pace.time_for(effort));
-        }
     }
 
     fn serve(
@@ -304,7 +256,7 @@ impl Feeder {
         let closed = Poll::Ready(Ok((Vec::new(), Body::Closed)));
         let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
         let (step, receipts) = (self.pace.begin(cx), (&self.outgoing, self.receipted));
-        match request {
+        let served = match request {
             Request::Open(_) => feed.page(cx, namespaces, receipts, 0, &step),
             Request::Pull { again, list, entries } => {
                 let is_replay = *entries > 0 && feed.rewind(cx, &self.outgoing, list);
@@ -339,7 +291,21 @@ impl Feeder {
             Request::Fetch(namespace, ids) if feed.wants(ids) => fetch(cx, *namespace, ids),
             Request::Fetch(..) => closed,
             Request::Batches(roots) => Poll::Ready(Ok(batches(cx, namespaces, roots))),
+        };
+        let mut effort = step.elapsed(cx);
+        if let Poll::Ready(Ok((reports, body))) = &served {
+            // What writes share is sent once, and still takes time for each.
+            let bytes = match body {
+                Body::Writes(writes) => borsh::object_length(writes),
+                other => borsh::object_length(other),
+            };
+            let bytes = bytes.unwrap_or(0) as u64;
+            let keys = reports.len() as u64 + keys_in(request, body, bytes) + feed.take_passed(cx);
+            self.pace.charge(cx.now, follower, keys);
+            effort += bytes / SENT_PER_MICRO;
         }
+        self.pace.spend(cx.now, effort);
+        served
     }
 }
 

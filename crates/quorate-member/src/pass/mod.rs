@@ -39,7 +39,6 @@ mod ration;
 mod receipts;
 mod settling;
 mod source;
-mod turns;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};

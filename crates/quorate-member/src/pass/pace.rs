@@ -38,11 +38,6 @@ pub(super) struct Pace {
 pub(super) struct Step(Option<Micros>);
 
 impl Step {
-    /// One that is timed even with no clients.
-    pub(super) fn timed(cx: Context) -> Self {
-        Self(Some(cx.host.stopwatch()))
-    }
-
     pub(super) fn elapsed(&self, cx: Context) -> Micros {
         self.0.map_or(0, |began| cx.host.stopwatch() - began).min(LONGEST_STEP)
     }
@@ -69,8 +64,7 @@ impl Pace {
         now < self.live_until
     }
 
-    /// Until then it keeps to its share.
-    pub(super) fn paced_until(&self) -> Micros {
+    fn paced_until(&self) -> Micros {
         if self.rest_percent > 0 { Micros::MAX } else { self.live_until }
     }
 

@@ -317,7 +317,6 @@ impl Follower {
                 self.lookups.hear(cx.now, serial, heard);
             }
             (Asked::Fetch(serial, _, keys), Body::Writes(writes)) if !writes.is_empty() => {
-                peer.has_left_keys |= writes.len() < keys.len();
                 for write in &writes {
                     let length = write.as_ref().map_or(0, |write| write.ciphertext().len());
                     self.unlanded.0 += quorate_protocol::storage::size(length) as usize;
@@ -368,10 +367,8 @@ impl Follower {
         let level = self.peers.iter().filter(|(_, peer)| peer.is_level(cx));
         let is_quorum_level =
             cx.view.faults().is_quorum(level.filter_map(|it| cx.view.member(*it.0)));
-        let loads = self.peers.iter_mut().map(|(node, peer)| {
-            (take(&mut peer.has_left_keys), peer.pipeline.in_flight().len(), *node)
-        });
-        for (.., node) in BTreeSet::from_iter(loads) {
+        let loads = self.peers.iter().map(|(node, peer)| (peer.pipeline.in_flight().len(), *node));
+        for (_, node) in BTreeSet::from_iter(loads) {
             let Some(member) = cx.view.member(node) else { continue };
             let mut peer = self.peers.remove(&node).expect("it was just listed");
             peer.count_missing(cx, namespaces, member, is_quorum_level);

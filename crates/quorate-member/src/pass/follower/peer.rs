@@ -53,8 +53,6 @@ pub(super) struct Peer {
     /// How far the receipts of its last page reach.
     receipted: Option<(Cursor, u64)>,
     pub(super) distrusted_until: Micros,
-    /// Whether it has just answered only part of a fetch. The others may then claim the rest first.
-    pub(super) has_left_keys: bool,
 }
 
 impl Peer {
