@@ -9,6 +9,7 @@ Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug th
 |---|---|---|
 | Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses. With the recipes, Celery still drops one whose record a full namespace refuses, and Dramatiq a next step or a callback | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
 | Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close, and node-redis by default sends what it had yet to write. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
+| Failed reads | Only a step that can't write holds the keys that it failed to read, and only those that it declared. A lone `EVAL` halts its whole pipeline instead, which refuses other keys' writes. Holding each key that a failed run has read would mend both | [delete-follows-its-failed-read](bugs/delete-follows-its-failed-read.md) |
 | phpredis's limits | A key or a value past its limit gets `ERR`, which phpredis hides. Programs that give no name match on that code, and nothing tells them from phpredis | [phpredis-hides-a-limit](bugs/phpredis-hides-a-limit.md) |
 | A6 | Read errors that last through a start pass for bad sectors. A full disk, or a copy that has yet to serve, keeps no way back from that, so on more than f members `salvage` loses keys that can be read again. **It has no test** | [undoing-a-rescue](undoing-a-rescue.md) |
 | Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
@@ -71,6 +72,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting. `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots | [switch-without-room](bugs/switch-without-room.md) |
 | Wrong addresses | `status` and `audit` have no client thread, so they never replace a cached map | [wrong-addresses-strand-clients](bugs/wrong-addresses-strand-clients.md) |
 | A starved copy | One follower's unpaced pulls take the share of all, and a peer that gives one write at a time holds a merge's keys. A fix was built, and undone | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md) |
+| Large writes on small servers | At 512 MiB, 9 to 21 of 2,500 `SET`s of 500 kB ended as unknown, where 0.5.0 failed none. The smaller `max_staged_bytes` probably lets new writes starve refused ones | [memory-bounds](memory-bounds.md) |
 | Liars' CPU | A liar's refused peer requests, and its endless pages of true reports, are read outside any pace. Each was measured once, on a test build: a fifth of a core of each member, and 70% of one member's core with three liars. No call failed. **They have no test** | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md), [invented-head-starts-time-out-a-group](bugs/invented-head-starts-time-out-a-group.md) |
 | Exposed secrets | The refusal of a secret that anyone can read also ends a restart in place from 0.5.0, which took such a file | [changeable-users-file-is-taken](bugs/changeable-users-file-is-taken.md) |
 | Small servers | The limits on credentials, revocations, open writes and waiting prepares don't shrink with a server's memory, so namespaces that fill them can take a small one past `memory_bytes`. This comes from reading. **It has no test** | [memory-bounds](memory-bounds.md) |

@@ -25,7 +25,7 @@ Each had about 25 minutes, and the changes to read. They made 23 finds, and 15 o
 | Backups and the upgrade | 5 | 4 | A killed restore chose the point of a later one |
 | Recovery and the store | 5 | 2 | Read errors that passed still lost keys |
 
-The worst regressions came from state that a fix had added, and that outlived its occasion: a blocked signal, a restore's bookmark, a key's fence, a scan's lease. Each bug's file has its second fix. No tester has yet tried those second fixes.
+The worst regressions came from state that a fix had added, and that outlived its occasion: a blocked signal, a restore's bookmark, a key's fence, a scan's lease. Each bug's file has its second fix. A fifth tester tried those for about ten minutes, and found two more regressions and one incomplete fix. [The list of bugs](bugs.md) has them as failed reads, and large writes on small servers.
 
 What held:
 
@@ -33,7 +33,7 @@ What held:
 - At f = 3 with three liars, 104,000 calls of any command on four seeds, and 117,000 in deep pipelines on two, showed no anomaly. That checker must let a `SETTLE` follow a failed write.
 - 23,000 races of given-up writes with their remedies had no late write, where 0.5.0 had about half.
 
-No tester tried the fixes for liars' head starts, late values, streams and copies, or the bounds on memory.
+No tester tried the fixes for liars' head starts, late values and streams beside a liar, or a gateway near its bound on memory.
 
 ## A second reader of the changed tests
 
