@@ -18,6 +18,7 @@ from rig import Cluster, Link, Reply, directory, require, running, wait_until
 
 OPTIONS = ("--faults", "1", "--liars", "0", "--gateways", "2")
 KEYS = 20_000
+FIRST_ON_THIS_WIRE = (0, 5, 0)
 OWNER = "client/dev.owner"
 SIGNER = "client/dev.credential"
 KEEP = ("--keep", SIGNER, "kept.credential", "reader.credential")
@@ -141,12 +142,16 @@ def interrupt_rotation(cluster: Cluster) -> None:
         rotation.kill()
 
 
-def check_refused(cluster: Cluster, earlier: Path) -> None:
-    """The earlier release's command says why it can't write, and changes nothing."""
-    command = [str(earlier / "quorate"), *config("kept"), "put", "key/first", "stale"]
-    put = subprocess.run(command, cwd=cluster.root, capture_output=True, text=True, check=False)
-    require(put.returncode == 3, f"the earlier release's put exited with {put.returncode}")
-    require("another release" in put.stderr, f"it does not name the cause: {put.stderr}")
+def check_earlier_command(earlier: Cluster, tenant: Tenant) -> None:
+    """The earlier release's put is saved, or says that the wire has changed and changes nothing."""
+    release = tuple(map(int, earlier.run("--version").split()[-1].split(".")))
+    put = earlier.attempt(*config("kept"), "put", "key/first", "by the earlier release")
+    if release >= FIRST_ON_THIS_WIRE:
+        require(put.returncode == 0, f"the earlier release's put failed: {put.stderr}")
+        tenant.values["key/first"] = "by the earlier release"
+    else:
+        require(put.returncode == 3, f"the earlier release's put exited with {put.returncode}")
+        require("another release" in put.stderr, f"it does not name the cause: {put.stderr}")
 
 
 def main() -> None:
@@ -171,7 +176,7 @@ def main() -> None:
             # A store whose format has not changed goes on appending to its newest segment.
             if formats(cluster) == old_formats:
                 old_segments -= newest
-            check_refused(cluster, earlier)
+            check_earlier_command(Cluster(earlier, root), tenant)
             tenant.check(cluster, "after the upgrade")
             restore(cluster, "again")
             require(exported(cluster, "again") == tenant.backed_up, "the backup restores wrongly")

@@ -248,6 +248,7 @@ impl Args {
             address,
             data: Data {
                 recipe: workload.recipe,
+                limited_percent: workload.limited_percent,
                 run: self.run_id.unwrap_or_else(rand::random),
                 session,
                 counter: if self.share_counter { 0 } else { session },

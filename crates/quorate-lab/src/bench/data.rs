@@ -31,6 +31,8 @@ pub struct Data {
     pub counter: u32,
     pub value_bytes: usize,
     pub recipe: Recipe,
+    /// How many in a hundred payers have a rate limit.
+    pub limited_percent: u8,
 }
 
 /// Which script makes the payments.
@@ -149,8 +151,14 @@ mod tests {
     #[test]
     fn a_value_names_its_write_and_shows_any_damage() {
         for value_bytes in [1, 7, 8, 16, 300] {
-            let data =
-                Data { run: 1, session: 2, counter: 2, value_bytes, recipe: Recipe::Payment };
+            let data = Data {
+                run: 1,
+                session: 2,
+                counter: 2,
+                value_bytes,
+                recipe: Recipe::Payment,
+                limited_percent: 0,
+            };
             let id = data.id(3, 0x0405);
             let value = data.value(9, id);
             assert_eq!((value.len(), data.identify(9, &value)), (value_bytes, id));

@@ -179,6 +179,7 @@ mod tests {
         counter: 2,
         value_bytes: 8,
         recipe: crate::bench::data::Recipe::Payment,
+        limited_percent: 0,
     };
 
     #[derive(Default)]

@@ -27,6 +27,8 @@ static DIGESTS: LazyLock<[String; 2]> = LazyLock::new(|| {
 
 const FUNDS: i64 = 1_000_000_000;
 const AMOUNT: i64 = 3;
+/// How long a rate limit's counter lasts. It is short, so that a short run meets its deadlines.
+const LIMIT_MS: &str = "10000";
 const IN_FLIGHT: usize = 128;
 const LINES_AT_ONCE: i64 = 2_000;
 
@@ -97,8 +99,18 @@ fn words<'a>(words: impl IntoIterator<Item = &'a str>) -> Words {
     words.into_iter().map(Vec::from).collect()
 }
 
-/// The command that makes a payment.
-pub fn command(recipe: Recipe, payment: Transfer) -> Words {
+/// The commands that make a payment. The last one's reply has the outcome.
+pub fn commands(data: Data, payment: Transfer) -> Vec<Words> {
+    let pay = command(data.recipe, payment);
+    if payment.from % 100 >= data.limited_percent.into() {
+        return vec![pay];
+    }
+    let limit = format!("limit/{:016x}", payment.from);
+    let (count, expire) = (words(["INCR", &limit]), words(["PEXPIRE", &limit, LIMIT_MS, "NX"]));
+    vec![words(["MULTI"]), count, expire, pay, words(["EXEC"])]
+}
+
+fn command(recipe: Recipe, payment: Transfer) -> Words {
     let Transfer { from, to, .. } = payment;
     let (order, [payer, payee]) = (order(payment), [from, to].map(|it| history(recipe, it)));
     let arguments = match recipe {

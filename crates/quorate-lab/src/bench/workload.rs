@@ -38,6 +38,9 @@ pub struct Workload {
     pub history_lines: u32,
     #[serde(default)]
     pub recipe: Recipe,
+    /// How many in a hundred payers have a rate limit, whose counter is in each payment's transaction.
+    #[serde(default)]
+    pub limited_percent: u8,
     pub mix: Mix,
 }
 
@@ -105,6 +108,7 @@ impl Workload {
         );
         ensure!((mix.transfer, mix.payment) == (0, 0) || keys > 1, "a transfer needs two keys");
         ensure!(self.history_lines <= MAX_LINES, "history_lines must be at most {MAX_LINES}");
+        ensure!(self.limited_percent <= 100, "limited_percent must be at most 100");
         let lone_gets = mix.get.checked_sub(mix.swap);
         let shares = [
             (

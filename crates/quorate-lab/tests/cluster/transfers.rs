@@ -121,7 +121,8 @@ fn the_bench_checks_the_books_of_the_wallets_payments() {
     let cluster = Fixture::start(1, |args| args.dev.gateways = Some(2));
     let workload = cluster.dir.path().join("payments.toml");
     let mix = "[mix]\nget = 1\npayment = 1";
-    let sizes = "keys = 4\ncustomers = 30\nhistory_lines = 40\nvalue_bytes = 8";
+    let sizes =
+        "keys = 4\ncustomers = 30\nhistory_lines = 40\nlimited_percent = 10\nvalue_bytes = 8";
     std::fs::write(&workload, format!("{sizes}\n{mix}")).unwrap();
     let bench = |preload: &str| {
         let mut command = Command::new(&PROGRAMS.lab);

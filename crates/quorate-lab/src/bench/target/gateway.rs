@@ -165,11 +165,9 @@ async fn exchange(
         sent.push_back(Job::Queued);
     }
     loop {
-        batch.iter().for_each(|job| job.encode(data, &mut output));
         for job in batch.drain(..) {
-            if matches!(job, Job::One(_, Request::Transfer { .. }, _)) {
-                sent.extend((0..6).map(|_| Job::Queued));
-            }
+            let commands = job.encode(data, &mut output);
+            sent.extend((1..commands).map(|_| Job::Queued));
             sent.push_back(job);
         }
         if !output.is_empty() {
@@ -205,7 +203,8 @@ async fn exchange(
 }
 
 impl Job {
-    fn encode(&self, data: Data, out: &mut Vec<u8>) {
+    /// Returns how many commands it wrote.
+    fn encode(&self, data: Data, out: &mut Vec<u8>) -> usize {
         match *self {
             Self::Queued => {}
             Self::One(key, request, _) => {
@@ -224,12 +223,12 @@ impl Job {
                         command(out, &[b"SET", &sent, &value(id)]);
                         command(out, &[b"SET", &received, &value(id)]);
                         command(out, &[b"EXEC"]);
+                        return 7;
                     }
                     Request::Payment { from, id } => {
-                        send_words(
-                            out,
-                            &payment::command(data.recipe, Transfer { from, to: key, id }),
-                        );
+                        let commands = payment::commands(data, Transfer { from, to: key, id });
+                        commands.iter().for_each(|words| send_words(out, words));
+                        return commands.len();
                     }
                     Request::Swap { expected: None, new } => {
                         command(out, &[b"SET", name, &value(new), b"NX", b"GET"]);
@@ -248,6 +247,7 @@ impl Job {
                 command(out, &words);
             }
         }
+        1
     }
 
     fn finish(self, data: Data, reply: Reply) {
@@ -295,6 +295,9 @@ impl<'a> Reply<'a> {
             (Request::Put(_), RangeFrame::SimpleString(_))
             | (Request::Transfer { .. }, RangeFrame::Array(_))
             | (Request::Delete, RangeFrame::Integer(_)) => Ok(request.unanswered()),
+            (Request::Payment { .. }, RangeFrame::Array(frames)) if frames.len() == 3 => {
+                Reply { frame: &frames[2], ..self }.action(data, key, request)
+            }
             // Every payer has the funds, so any other answer is wrong.
             (Request::Payment { .. }, _) => Ok(Action::Get {
                 found: (self.string()? != Some(b"paid")).then_some(data::GARBAGE),
