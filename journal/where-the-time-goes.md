@@ -171,3 +171,8 @@ The goals of 25 and 150 ms are missed even at a quarter, except by the merchant 
 - **A gateway's fixed cost grows with the servers.** With 120 sockets, the mean client thread ran for 50% of the time at a quarter of the load, and 60% at all of it. Eight cores did not help, since the mean gateway process used 1.2. A machine that loses half of its time then falls behind.
 - **The merchant fails only beside the other load.** Its home's client thread needs half a core for it alone, and the home's own callers take the other half. Its transactions then ran out of time while others held the keys, or were refused for overload. That fits a home that sheds the key to gateways which then race for it, but it was not traced.
 - What would help is a client thread for each few groups, or gateways whose callers keep to a few groups, and a home with no callers of its own. The first is a new mechanism. The others were not tried.
+
+## A provider's return: b8699a97
+
+The question is why payments fail in the seconds around a provider's return, as 251 did at 4400d14c. One machine has not shown it: its processes share the cores that the returning servers need, and the host of ours now takes half of their time.
+The smallest cluster that has transactions across groups is twenty two-core servers and four four-core gateway machines. They get a quarter of the peak's calls and half of its payments.
