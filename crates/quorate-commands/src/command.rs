@@ -147,7 +147,8 @@ impl Spec {
         self.flags & WRITE == 0
     }
 
-    pub(crate) fn returns_value(&self) -> bool {
+    /// Whether its reply may be as large as a value.
+    pub fn returns_value(&self) -> bool {
         self.flags & VALUE != 0
     }
 
@@ -202,6 +203,14 @@ impl Effect {
         match self {
             Self::Each(action, _) => !action.is_read(),
             Self::Joint(invocation) => invocation.writes(position),
+        }
+    }
+
+    /// Whether it shows or copies what a key holds.
+    pub fn reads(&self) -> bool {
+        match self {
+            Self::Each(action, _) => action.is_read() || action.returns_value(),
+            Self::Joint(_) => !self.is_blind(),
         }
     }
 

@@ -14,6 +14,20 @@ pub(crate) enum Action {
     Settle,
 }
 
+/// Which keys' contents a command could show or copy.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reads {
+    Nothing,
+    NamedKeys,
+    AnyKey,
+}
+
+impl From<bool> for Reads {
+    fn from(reads: bool) -> Self {
+        if reads { Self::NamedKeys } else { Self::Nothing }
+    }
+}
+
 /// The kinds of operation that the store has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Method {
@@ -84,6 +98,11 @@ impl Action {
 
     pub(crate) fn returns_value(&self) -> bool {
         matches!(self, Self::Settle) || self.is(KeyAction::returns_value)
+    }
+
+    /// Whether it shows what its key holds.
+    pub(crate) fn reads(&self) -> bool {
+        self.is(|it| it.is_read() || it.returns_value())
     }
 
     /// Whether it is the same command, apart from its random choices.

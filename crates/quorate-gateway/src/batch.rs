@@ -154,7 +154,7 @@ impl Batch {
                 {
                     let is_isolated = self.judge.is_overwritten(*received, &before);
                     replies.push(Err(Failure { is_isolated, ..Failure::not_applied(SUPERSEDED) }));
-                    has_refused |= !is_isolated;
+                    has_refused |= !is_isolated || action.reads();
                     continue;
                 } else if is_blind && !is_written && !action.is_blind() {
                     // An overwrite is not shown the content, so the steps behind a refused one can't use it.
@@ -180,6 +180,7 @@ impl Batch {
                 {
                     *cell = before;
                     replies.push(Err(shortage.failure.clone()));
+                    has_refused |= action.reads();
                     continue;
                 }
                 if !room.grow(action.room_for(&reply), *is_oldest) {
@@ -190,8 +191,7 @@ impl Batch {
                 let is_enough = action.is_for_lists()
                     && (cell.size() > LIST_BYTES
                         || reply.is_lack_of_pages() && cell.pages.bytes() > LIST_BYTES);
-                has_refused |=
-                    action.is_read() && reply.is_past_limit() && !reply.is_lack_of_pages();
+                has_refused |= reply.is_past_limit() && action.reads() && !reply.is_lack_of_pages();
                 replies.push(Ok(reply));
                 has_stored |= cell.is_written;
                 if std::mem::take(&mut cell.is_written) || *action == Action::Settle {

@@ -10,6 +10,7 @@ use quorate_client::{Declared, Pager, TransactionId};
 use quorate_commands::{Pages, Value};
 use tokio::time::Instant;
 
+use crate::action::Reads;
 use crate::budget::Reservation;
 use crate::clients::Current;
 use crate::found::{Done, Found};
@@ -57,6 +58,10 @@ impl Call {
     pub(crate) fn may_write(&self) -> bool {
         matches!(self, Self::Transact(transaction) if transaction.may_write())
             || matches!(self, Self::List(listing) if listing.may_write())
+    }
+
+    pub(crate) fn reads(&self) -> Reads {
+        if let Self::Transact(transaction) = self { transaction.reads() } else { Reads::NamedKeys }
     }
 
     /// Whether it should run as a barrier, since it may well use other keys.

@@ -9,7 +9,7 @@ pub(crate) use quorate_commands::{Gather, check_keys, is};
 use crate::action::{Action, KeyAction};
 use crate::call::Call;
 use crate::resp::{Reply, quote};
-use crate::scripts::Form;
+use crate::scripts::{Form, split_keys};
 
 pub(crate) struct Command {
     pub(crate) name: &'static str,
@@ -134,6 +134,26 @@ pub(crate) fn unknown(name: &[u8]) -> String {
 }
 
 impl Command {
+    /// Whether it is meant to show what its keys hold.
+    pub(crate) fn reads(&self) -> bool {
+        match self.handler {
+            Handler::Data(spec) => spec.is_read() || spec.returns_value() && spec.name != "set",
+            Handler::Script(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Whether a key's name is too long, which keeps it from using its other keys.
+    pub(crate) fn has_long_key(&self, arguments: &[Bytes]) -> bool {
+        match self.handler {
+            Handler::Data(spec) => spec
+                .keys_of(arguments)
+                .is_ok_and(|keys| keys.len() > 1 && check_keys(keys.iter()).is_err()),
+            Handler::Script(_) => split_keys(arguments).is_ok_and(|it| check_keys(it.0).is_err()),
+            _ => false,
+        }
+    }
+
     pub(crate) fn accepts(&self, words: usize) -> bool {
         let words = words as i64;
         words == self.arity || (self.arity < 0 && words >= -self.arity)

@@ -430,7 +430,11 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
                     return Ok(Intake::Full);
                 }
             }
-            if self.take_request(arrival) {
+            let took_request = self.take_request(arrival);
+            if std::mem::take(&mut self.session.has_lost_read) {
+                self.pipeline.lanes.note_oversized_read();
+            }
+            if took_request {
                 self.waits.took_request();
                 if self.session.authenticated && self.output.is_sent() {
                     self.stall.end();
@@ -462,7 +466,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         let parsed = self.parser.parse(&mut self.input.buffer, room);
         self.consumed = MOST_PINNED.min(self.consumed + before - self.input.buffer.len());
         if let Some(name) = self.parser.refused_name.take() {
-            self.session.note_refused(&name);
+            self.session.note_oversized(&name);
         }
         if !matches!(parsed, Ok(None)) {
             self.pipeline.lanes.note_input(self.pipeline.is_refusing());

@@ -203,8 +203,8 @@ impl<S: Store> Lanes<S> {
             _ => call.keys().iter().map(|key| part((key, false, None))).collect(),
         };
         self.barriers.extend(call.is_likely_to_stray().then_some(self.steps.ids().end));
-        let (call, (next, carried)) = (Some(call), Default::default());
-        Task::Call(Join { call, parts, next, values, carried }.into())
+        let (reads, call, (next, carried)) = (call.reads(), Some(call), Default::default());
+        Task::Call(Join { call, parts, next, values, reads, carried }.into())
     }
 
     /// Call it once the peer has closed.

@@ -50,6 +50,11 @@ pub(crate) struct Session {
     rights_at_multi: Option<Arc<Rights>>,
     /// Whether a command of the transaction has been refused, so that EXEC must fail.
     is_spoiled: bool,
+    /// Whether it has a read, and whether a command of it has been refused that Redis would have taken.
+    queues_read: bool,
+    is_past_limit: bool,
+    /// Whether the last request was a read, or the EXEC of one, that was too large to run.
+    pub(crate) has_lost_read: bool,
     /// Whether it names a script that this gateway does not know, so that EXEC must fail too.
     lacks_script: bool,
     /// Whether phpredis may have raised that refusal. Its caller then never sends EXEC, and would take
@@ -90,6 +95,9 @@ impl Session {
             in_transaction: false,
             rights_at_multi: None,
             is_spoiled: false,
+            queues_read: false,
+            is_past_limit: false,
+            has_lost_read: false,
             lacks_script: false,
             may_be_stranded: false,
             wants_other_database: false,
@@ -166,6 +174,16 @@ impl Session {
         self.in_transaction || self.transaction.has_watch()
     }
 
+    /// Notes the name of a request that was too large to be read.
+    pub(crate) fn note_oversized(&mut self, name: &[u8]) {
+        self.note_refused(name);
+        let reads = command::find(name).is_some_and(|index| COMMANDS[index].reads());
+        match self.in_transaction {
+            true => (self.is_past_limit, self.queues_read) = (true, self.queues_read || reads),
+            false => self.has_lost_read = reads,
+        }
+    }
+
     /// Notes the name of a command that Redis would have run. Without its WATCH, no transaction may.
     pub(crate) fn note_refused(&mut self, name: &[u8]) {
         self.is_spoiled |= is(name, "watch");
@@ -213,16 +231,21 @@ impl Session {
             self.admit(name, arguments)?;
         }
         if self.in_transaction && !matches!(name, "exec" | "discard" | "quit" | "reset") {
-            return Err(match self.queue(command, arguments) {
-                Ok(()) => Reply::status("QUEUED"),
-                Err(error) => self.refuse(error),
-            });
+            let queued = self.queue(command, arguments);
+            self.queues_read |= command.reads();
+            self.is_past_limit |= queued.is_err();
+            return Err(queued.map_or_else(|it| self.refuse(it), |()| Reply::status("QUEUED")));
         }
         if let Handler::Data(spec) = command.handler {
             let pop = Pop::of(spec, arguments);
             self.pop = pop.map_err(|error| self.library.past_limit(self.protocol, error))?;
         }
-        if self.pop.is_some() { Err(Reply::Null) } else { self.work(command, arguments) }
+        if self.pop.is_some() {
+            return Err(Reply::Null);
+        }
+        let work = self.work(command, arguments);
+        self.has_lost_read |= work.is_err() && command.reads() && command.has_long_key(arguments);
+        work
     }
 
     /// One try of its blocking pop, whose user may have lost its rights while it waited.
@@ -273,7 +296,10 @@ impl Session {
             |keys, action, gather| check_keys(keys).map(|()| Work::Each { keys, action, gather });
         let (library, protocol) = (self.library, self.protocol);
         let transact = |it: Transaction| Work::Call(Call::Transact(it.into()));
-        let past_limit = |error| library.past_limit(protocol, error);
+        let past_limit = |session: &mut Self, error| {
+            session.has_lost_read = command.reads();
+            library.past_limit(protocol, error)
+        };
         match &command.handler {
             Handler::Local => Err(self.answer(command.name, arguments)),
             Handler::Session if command.name == "exec" => {
@@ -286,11 +312,11 @@ impl Session {
             Handler::Session => self.begin(command.name, arguments).map(Work::Call),
             Handler::Script(form) => Transaction::of_script(self.parse_script(*form, arguments)?)
                 .map(transact)
-                .map_err(past_limit),
+                .map_err(|it| past_limit(self, it)),
             Handler::Scripted => {
                 Transaction::of_script(self.scripts.calling(command.name, arguments))
                     .map(transact)
-                    .map_err(past_limit)
+                    .map_err(|it| past_limit(self, it))
             }
             Handler::List => {
                 let rights = self.login().rights().clone();
@@ -310,9 +336,9 @@ impl Session {
                     {
                         Ok(Work::Each { keys, action: Action::Apply(action), gather })
                     }
-                    (keys, effect) => {
-                        Transaction::bare(&keys, effect).map(transact).map_err(past_limit)
-                    }
+                    (keys, effect) => Transaction::bare(&keys, effect)
+                        .map(transact)
+                        .map_err(|it| past_limit(self, it)),
                 }
             }
         }
@@ -614,6 +640,7 @@ impl Session {
             return Err(Reply::error("EXEC without MULTI"));
         }
         let is_spoiled = self.is_spoiled || self.transaction.check_size().is_err();
+        self.has_lost_read = self.queues_read && self.is_past_limit;
         self.insists = matches!(self.receipt, Receipt::Whole)
             && self.library == Library::RedisPy
             && !self.transaction.has_watch();
@@ -653,7 +680,7 @@ impl Session {
     fn end_transaction(&mut self) -> Transaction {
         (self.in_transaction, self.is_spoiled, self.may_be_stranded) = (false, false, false);
         (self.lacks_script, self.rights_at_multi) = (false, None);
-        self.receipt = Receipt::default();
+        (self.queues_read, self.is_past_limit, self.receipt) = Default::default();
         std::mem::take(&mut self.transaction)
     }
 }

@@ -14,7 +14,7 @@ use quorate_commands::Gather;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::action::{Action, Method};
+use crate::action::{Action, Method, Reads};
 use crate::batch::Batch;
 use crate::call::Call;
 use crate::deadlines::Terms;
@@ -94,6 +94,7 @@ pub(crate) struct Join {
     pub(crate) next: SmallVec<[StepId; 2]>,
     /// How many values it is sure to read.
     pub(crate) values: usize,
+    pub(crate) reads: Reads,
     pub(crate) carried: Carried,
 }
 
@@ -170,6 +171,14 @@ impl Step {
     /// Whether it may change a value, which a settle does not.
     pub(crate) fn may_change(&self) -> bool {
         self.terms.may_write && self.on_key().is_none_or(|it| it.action != Action::Settle)
+    }
+
+    pub(crate) fn reads(&self) -> Reads {
+        match &self.task {
+            Task::Key(it) => it.action.reads().into(),
+            Task::Call(it) => it.reads,
+            Task::Ended(_) => Reads::Nothing,
+        }
     }
 
     pub(crate) fn has_ended(&self) -> bool {

@@ -16,7 +16,7 @@ use quorate_protocol::time::Micros;
 
 pub(crate) use self::carried::Mark;
 pub(crate) use self::packed::Packed;
-use crate::action::{Action, Cell};
+use crate::action::{Action, Cell, Reads};
 use crate::effort::{Allows, Effort};
 use crate::judge::Judge;
 use crate::order::{Cutoffs, Reach, Received};
@@ -285,6 +285,16 @@ impl Transaction {
 
     pub(crate) fn may_write(&self) -> bool {
         self.keys.iter().any(|key| key.may_write) || self.scripts().any(Eval::may_write)
+    }
+
+    pub(crate) fn reads(&self) -> Reads {
+        let reads = self.commands.iter().map(|command| match command {
+            Command::Data(_, effect) => effect.reads().into(),
+            Command::Script(eval) if eval.script().keeps_to_keys() => Reads::NamedKeys,
+            Command::Script(_) => Reads::AnyKey,
+            Command::Answered(_) => Reads::Nothing,
+        });
+        reads.max().unwrap_or(Reads::Nothing)
     }
 
     /// Has it first settle each key that it may write, and that is `unsettled`. A key that it is sure to

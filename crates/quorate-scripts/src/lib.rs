@@ -26,6 +26,7 @@
 //! assert_eq!(invocation.run(&mut Echo, limits), Ok(Reply::text("hello!")));
 //! ```
 
+mod declared;
 mod libraries;
 mod meter;
 mod replies;

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use mlua::chunk::ChunkMode;
 use mlua::{Lua, LuaOptions, StdLib};
 
+use crate::declared::reads_only_declared_keys;
 use crate::source::{FEW_JUMPS, prepare};
 
 /// The most bytes of a script. The compiler can't be interrupted, so this bounds its time.
@@ -23,6 +24,7 @@ pub struct Script {
     digest: Digest,
     is_read_only: bool,
     was_slow: bool,
+    keeps_to_keys: bool,
     /// Only this crate's compiler makes it. The interpreter trusts it.
     pub(crate) bytecode: Vec<u8>,
 }
@@ -51,7 +53,8 @@ impl Script {
             format!("Error compiling script (new function): {cause}")
         })?;
         let (source, digest) = (Bytes::copy_from_slice(source), digest_of(source));
-        Ok(Self { source, digest, is_read_only, was_slow: jumps > FEW_JUMPS, bytecode })
+        let (was_slow, keeps_to_keys) = (jumps > FEW_JUMPS, reads_only_declared_keys(body));
+        Ok(Self { source, digest, is_read_only, was_slow, keeps_to_keys, bytecode })
     }
 
     /// Whether to compile `source` could take far longer than to read it.
@@ -78,6 +81,11 @@ impl Script {
     /// Whether its first line has the flag `no-writes`.
     pub fn is_read_only(&self) -> bool {
         self.is_read_only
+    }
+
+    /// Whether its source shows that it reads no key outside `KEYS`. If not, it still may read none.
+    pub fn keeps_to_keys(&self) -> bool {
+        self.keeps_to_keys
     }
 
     /// Roughly the memory that it takes.

@@ -10,30 +10,39 @@ const JUMPS: [&[u8]; 4] = [b"and", b"or", b"elseif", b"break"];
 pub(crate) const FEW_JUMPS: usize = 256;
 
 /// Lines keep their numbers. Malformed source stays malformed, for the compiler to report. It also counts the jumps.
-pub(crate) fn prepare(mut source: &[u8]) -> Result<(Vec<u8>, usize), String> {
+pub(crate) fn prepare(source: &[u8]) -> Result<(Vec<u8>, usize), String> {
     let (mut out, mut jumps) = (Vec::with_capacity(source.len()), 0);
-    loop {
-        let length = match source {
-            [] if jumps <= MAX_JUMPS => return Ok((out, jumps)),
-            [] => {
-                return Err(format!("a script may have {MAX_JUMPS} of and, or, elseif and break"));
-            }
-            [b'-', b'-', rest @ ..] if long_bracket(rest).is_some() => 2,
-            [b'-', b'-', ..] => run_of(source, |byte| !b"\r\n".contains(byte)),
-            [b'[', ..] => long_bracket(source).unwrap_or(1),
-            [quote @ (b'"' | b'\''), ..] => quoted(*quote, source),
-            _ => run_of(source, |byte| byte.is_ascii_alphanumeric() || *byte == b'_').max(1),
-        };
-        let token = source.split_off(..length).expect("it has so many");
+    for token in tokens(source) {
         jumps += usize::from(JUMPS.contains(&token));
         match token {
-            [b'[', b'[', text @ .., b']', b']'] => {
+            [b'[', b'[', text @ .., b']', b']']
+            | [b'-', b'-', b'[', b'[', text @ .., b']', b']'] => {
+                out.extend(token.iter().take_while(|byte| **byte == b'-'));
                 let level = b"=".repeat(1 + memchr::memchr_iter(b'=', text).count());
                 out.extend([b"[", &level[..], b"[", text, b"]", &level, b"]"].concat());
             }
             _ => out.extend_from_slice(token),
         }
     }
+    match jumps {
+        ..=MAX_JUMPS => Ok((out, jumps)),
+        _ => Err(format!("a script may have {MAX_JUMPS} of and, or, elseif and break")),
+    }
+}
+
+/// Its words, strings and comments, and each other byte.
+pub(crate) fn tokens(mut source: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = match source {
+            [] => return None,
+            [b'-', b'-', rest @ ..] if let Some(length) = long_bracket(rest) => 2 + length,
+            [b'-', b'-', ..] => run_of(source, |byte| !b"\r\n".contains(byte)),
+            [b'[', ..] => long_bracket(source).unwrap_or(1),
+            [quote @ (b'"' | b'\''), ..] => quoted(*quote, source),
+            _ => run_of(source, |byte| byte.is_ascii_alphanumeric() || *byte == b'_').max(1),
+        };
+        source.split_off(..length)
+    })
 }
 
 fn run_of(source: &[u8], is_part: impl Fn(&u8) -> bool) -> usize {

@@ -19,8 +19,15 @@ const ALL: u64 = 0;
 struct Fence {
     /// The step that has raised it.
     write: StepId,
-    /// It holds the steps before this one.
+    /// It holds the steps from the first of these, and before the second.
+    from: StepId,
     until: StepId,
+}
+
+impl Fence {
+    fn holds(&self, step: StepId) -> bool {
+        (self.from..self.until).contains(&step)
+    }
 }
 
 impl Fences {
@@ -33,23 +40,31 @@ impl Fences {
     }
 
     pub(super) fn raise(&mut self, key: &[u8], write: StepId) {
-        self.0.insert(self.0.hasher().hash_one(key), Fence { write, until: StepId::MAX });
+        self.0.insert(self.0.hasher().hash_one(key), Fence { write, from: 0, until: StepId::MAX });
+    }
+
+    /// Raises one around every key, for the steps behind this one.
+    pub(super) fn raise_all(&mut self, step: StepId) {
+        let (write, from) = self.0.get(&ALL).map_or((step, step + 1), |it| (it.write, it.from));
+        let (write, from) = (write.max(step), from.min(step + 1));
+        self.0.insert(ALL, Fence { write, from, until: StepId::MAX });
     }
 
     /// Replaces the fences by one around every key, if there are more than `most`.
-    pub(super) fn widen_past(&mut self, most: usize, write: StepId) {
+    pub(super) fn widen_past(&mut self, most: usize) {
         if self.0.len() > most {
-            self.0 = HashMap::from_iter([(ALL, Fence { write, until: StepId::MAX })]);
+            let write = self.0.values().map(|fence| fence.write).fold(0, StepId::max);
+            self.0 = HashMap::from_iter([(ALL, Fence { write, from: 0, until: StepId::MAX })]);
         }
     }
 
     pub(super) fn hold(&self, key: &[u8], step: StepId) -> bool {
-        let holds = |hash| self.0.get(&hash).is_some_and(|fence: &Fence| step < fence.until);
+        let holds = |hash| self.0.get(&hash).is_some_and(|fence: &Fence| fence.holds(step));
         holds(self.0.hasher().hash_one(key)) || holds(ALL)
     }
 
     pub(super) fn hold_any(&self, step: StepId) -> bool {
-        self.0.values().any(|fence| step < fence.until)
+        self.0.values().any(|fence| fence.holds(step))
     }
 
     /// Notes that the peer has been sent the replies to all but these steps, and that all of its input has been read.

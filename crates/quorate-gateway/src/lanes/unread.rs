@@ -1,10 +1,12 @@
 //! Keeps a write from destroying what a failed read of its pipeline has not shown, as in `LRANGE` and then `LTRIM`.
 //!
-//! In Redis that read can't fail. Writes of other keys go on, so that one caller's failed read does not retire the
-//! connection that it shares.
+//! In Redis that read can't fail. So a failed command holds every key that it could have read, whatever else it does
+//! and however far it came. Writes of other keys go on, so that one caller's failed read does not retire the connection
+//! that it shares.
 
 use super::Lanes;
 use super::sequence::Sequence;
+use crate::action::Reads;
 use crate::limits::MAX_DEPTH;
 use crate::outcome::Outcome;
 use crate::steps::StepId;
@@ -14,18 +16,27 @@ use crate::users::NOPERM;
 pub(super) const UNREAD: &str = "an earlier read of this key in the pipeline has failed";
 
 impl<S: Store> Lanes<S> {
-    /// Notes the keys of a read that has failed where Redis's would not have.
+    /// Holds the keys of a command that has failed where Redis's would not have.
     pub(super) fn note_read(&mut self, id: StepId, outcome: &Outcome) {
-        let has_failed = match outcome {
-            Ok(reply) => reply.is_past_limit(),
-            Err(failure) => failure.halts() || !failure.cause.starts_with(NOPERM),
+        let is_past_quota = match outcome {
+            Ok(reply) if reply.is_past_limit() => false,
+            Err(it) if it.halts() || !it.cause.starts_with(NOPERM) => it.lacks_room,
+            _ => return,
         };
-        if has_failed && !self.steps[id].terms.may_write {
-            for (key, _) in self.steps[id].keys() {
-                self.unread.raise(key, id);
-                self.unread.widen_past(MAX_DEPTH, id);
-            }
+        // A quota refuses only a run that has ended, and that would have become a barrier for any other key.
+        // Unordered pipelines keep no other script's order beyond its keys.
+        let may_stray = self.barriers.contains(&id) || self.sequence.is_some() && !is_past_quota;
+        match self.steps[id].reads() {
+            Reads::Nothing => {}
+            Reads::AnyKey if may_stray => self.unread.raise_all(id),
+            _ => self.steps[id].keys().for_each(|(key, _)| self.unread.raise(key, id)),
         }
+        self.unread.widen_past(MAX_DEPTH);
+    }
+
+    /// Holds every key, since the last request was a read that was too large to be taken in.
+    pub(crate) fn note_oversized_read(&mut self) {
+        self.unread.raise_all(self.steps.ids().end.saturating_sub(1));
     }
 
     /// Whether some key can be written only on a new connection.

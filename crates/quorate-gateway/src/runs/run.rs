@@ -115,7 +115,6 @@ impl Scope {
             script_time: None,
             script_times: BTreeMap::new(),
             lacks_pages: false,
-            has_called_write: false,
             guesses: 0,
             room: limits.memory,
             allows,
@@ -136,17 +135,12 @@ impl Scope {
         // A command that reads one key's lifetime tells the time too.
         let time = run.script_time.or(times.filter(|_| cells.len() > 1).map(|it| it.later));
         let outlived = time.and_then(|time| outlived(values, &cells, time));
-        let is_lone = !run.is_combined && self.transaction.queued().is_none();
-        let is_failed_read =
-            is_lone && !run.has_called_write && cells.iter().any(|it| it.has_overflowed);
         match (run.ending.take(), reply) {
             (Some(ending @ (Ran::NeedsTime | Ran::TooEarly(_))), _) => ending,
             _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told),
             (Some(ending), _) if !has_missed => ending,
             (_, Err(Halt::NoRoom)) if !has_missed => Ran::Stopped(Stop::Memory),
             (_, Err(Halt::Slow)) if !has_missed => Ran::Stopped(Stop::Time),
-            // A lone script's read has failed, so no write may follow that could destroy what it was to show.
-            (_, Ok(Err(cause))) if !has_missed && is_failed_read => Ran::refused(&cause),
             (_, Ok(Err(cause))) if !has_missed => Ran::at_fault(&cause),
             _ if let Some(deadline) = outlived.filter(|_| !has_missed) => {
                 Ran::InDoubt(deadline, None)
@@ -212,7 +206,6 @@ struct Run<'a> {
     /// Whether a command has lacked the pages of a list. The run then goes on only to find more of them.
     lacks_pages: bool,
     guesses: usize,
-    has_called_write: bool,
     /// By how many bytes its cells may still grow.
     room: usize,
     allows: Allows<'a>,
@@ -320,7 +313,6 @@ impl Commands<'_, '_> {
             return Some(Reply::error("Write commands are not allowed from read-only scripts."));
         } else if !spec.is_read() {
             self.eval.habits.writes.set(true);
-            self.run.has_called_write = true;
         }
         self.seed = self.seed.wrapping_add(1);
         let command = match spec.parse(arguments, self.seed) {

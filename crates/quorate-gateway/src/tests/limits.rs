@@ -121,8 +121,8 @@ async fn a_reply_that_cannot_fit_is_refused_before_its_write() {
     gateway.fill(1000, MAX_VALUE);
     let mut peer = gateway.connect();
     let refusal = "-NOTAPPLIED the gateway has no memory left for the reply|";
-    let replies = peer.ask("GETDEL 0|GETSET 0 new|MGET 0 0|EXISTS 0").await;
-    assert_eq!(replies, refusal.repeat(3) + ":1|");
+    assert_eq!(peer.ask("GETDEL 0").await, refusal);
+    assert_eq!(peer.ask("GETSET 0 new|MGET 0 0|EXISTS 0").await, refusal.repeat(2) + ":1|");
     assert!(
         gateway.state().values[&b"0"[..]].as_ref().is_some_and(|old| old.bytes.len() == MAX_VALUE)
     );

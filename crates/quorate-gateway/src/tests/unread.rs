@@ -36,6 +36,48 @@ async fn a_delete_does_not_follow_a_read_that_has_passed_a_limit() {
     }
 }
 
+/// Each would have shown the key, and not only changed it.
+#[apply(both_modes)]
+async fn a_delete_does_not_follow_a_failed_write_that_reads() {
+    for (write, reads) in [("GETSET 0 new", true), ("COPY 0 1", true), ("INCR 0", false)] {
+        let gateway = Gateway::new();
+        gateway.fill(1, 1);
+        gateway.script([Fate::NotApplied]);
+        let mut peer = gateway.connect();
+        peer.send(format!("{write}\nPING\n")).await;
+        assert!(peer.replies().await.starts_with("-NOTAPPLIED "));
+        let is_held = reads && gateway.0.is_ordered;
+        assert_eq!(peer.ask("DEL 0").await, if is_held { UNREAD } else { ":1|" }, "{write}");
+    }
+}
+
+/// No operation starts for any of these.
+#[apply(both_modes)]
+async fn a_delete_does_not_follow_a_read_that_is_too_large_to_run() {
+    let mget = |keys: &[&str]| request(&[&["MGET", "0"], keys].concat());
+    let queued = |more| [request(&["MULTI"]), mget(&[]), more, request(&["EXEC"])].concat();
+    let (key, value) = ("k".repeat(2000), "v".repeat(2 << 20));
+    let many = Vec::from_iter((0..9000).map(|it| it.to_string()));
+    let many = Vec::from_iter(many.iter().map(String::as_str));
+    for (case, read) in [
+        mget(&["1"; 20_000]),
+        mget(&[&key]),
+        request(&[&["SUNION"], &many[..]].concat()),
+        queued(mget(&many)),
+        queued(request(&["SET", "other", &value])),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let gateway = Gateway::new();
+        gateway.fill(1, 1);
+        let mut peer = gateway.connect();
+        peer.send([request(&["INCR", "n"]), read, request(&["DEL", "0"])].concat()).await;
+        let replies = peer.replies().await;
+        assert!(replies.starts_with(":1|") && replies.ends_with(UNREAD), "{case}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn it_does_not_however_late_it_comes_and_however_many_reads_have_failed() {
     for reads in [2, 2 * MAX_DEPTH] {
@@ -59,6 +101,8 @@ async fn other_keys_and_callers_that_wait_for_each_reply_go_on() {
     let mut peer = gateway.connect();
     gateway.script([Fate::Shed(10)]);
     assert_eq!(peer.ask("GET a").await + &peer.ask("INCR a").await, "-NOTAPPLIED busy|:1|");
+    assert!(peer.ask(&format!("MGET a {}", "k".repeat(2000))).await.starts_with("-ERR "));
+    assert_eq!(peer.ask("INCR a").await, ":2|");
 }
 
 /// Its next write of the key would be refused, however much later that came.

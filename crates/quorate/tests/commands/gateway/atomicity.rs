@@ -98,13 +98,31 @@ fn no_delete_follows_a_transaction_or_a_script_whose_read_has_passed_a_limit() {
     let (_dev, gateways, [mut peer, _]) = start();
     peer.send_words(&format!("HSET h f {}", "v".repeat(900_000)));
     assert_eq!(peer.reply(), ":1");
-    let script = format!("\"return redis.call('HMGET', KEYS[1]{})\" 1 h", ", 'f'".repeat(20));
-    let transaction = format!("MULTI\nHMGET h{}\nEXEC", " f".repeat(20));
-    for read in [transaction, format!("EVAL_RO {script}"), format!("EVAL {script}")] {
+    let (fields, plain) = (", 'f'".repeat(20), format!("HMGET h{}", " f".repeat(20)));
+    let declared = format!("\"return redis.call('HMGET', KEYS[1]{fields})\" 1 h");
+    let undeclared = format!("\"return redis.call('HMGET', ARGV[1]{fields})\" 0 h");
+    // Its run ends before it has come to the key.
+    let unreached =
+        format!("\"redis.call('HMGET', KEYS[1]{fields}) return redis.call('HLEN', 'h')\" 1 g");
+    let writing = format!(
+        "\"redis.call('INCR', KEYS[2]) return redis.call('HMGET', KEYS[1]{fields})\" 2 h n"
+    );
+    assert_eq!(peer.ask("COPY h g"), ":1");
+    for (read, spares_others) in [
+        (format!("MULTI\n{plain}\nEXEC"), true),
+        (format!("MULTI\n{plain}\nINCR n\nEXEC"), true),
+        (format!("EVAL {declared}"), true),
+        (format!("EVAL_RO {declared}"), true),
+        (format!("MULTI\nEVAL {declared}\nEXEC"), true),
+        (format!("EVAL {writing}"), true),
+        (format!("EVAL_RO {undeclared}"), false),
+        (format!("EVAL {unreached}"), false),
+    ] {
         let mut pipeline = Peer::connect(gateways[0].address);
-        pipeline.send(&format!("{read}\nDEL h"));
+        pipeline.send(&format!("{read}\nSET other 1\nDEL h"));
         let last = Vec::from_iter(read.lines().map(|_| pipeline.reply())).pop().unwrap();
         assert!(last.starts_with("-NOTAPPLIED "), "{last}");
+        assert_eq!(pipeline.reply() == "+OK", spares_others, "{read}");
         assert!(pipeline.reply().starts_with("-NOTAPPLIED "), "{read}");
         assert_eq!(peer.ask("EXISTS h"), ":1");
     }

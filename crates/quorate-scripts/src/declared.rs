@@ -1,0 +1,75 @@
+//! Tells from a script's source that no run of it can read a key outside `KEYS`.
+
+use quorate_commands::{Keys, find};
+
+use crate::source::tokens;
+
+/// Whether each command is named in its call, and each that reads has the form `redis.call('GET', KEYS[1], ...)`.
+pub(crate) fn reads_only_declared_keys(source: &[u8]) -> bool {
+    let is_code = |token: &&[u8]| !token[0].is_ascii_whitespace() && !token.starts_with(b"--");
+    let tokens = Vec::from_iter(tokens(source).filter(is_code));
+    let (mut rest, mut reads, mut may_change_keys) = (&tokens[..], false, false);
+    loop {
+        rest = match rest {
+            [] => return !(reads && may_change_keys),
+            [b"redis" | b"server", b".", b"call" | b"pcall", call @ ..] => {
+                let Some((is_read, rest)) = parse_call(call) else { return false };
+                reads |= is_read;
+                rest
+            }
+            [b"redis" | b"server", b".", rest @ ..] | [b"#", b"KEYS", rest @ ..] => rest,
+            [b"redis" | b"server" | b"_G", ..] => return false,
+            [token, rest @ ..] => {
+                may_change_keys |= token == b"KEYS";
+                rest
+            }
+        };
+    }
+}
+
+/// Whether a call reads, and what follows its start. It is `None` if it may read an undeclared key.
+fn parse_call<'a>(call: &'a [&'a [u8]]) -> Option<(bool, &'a [&'a [u8]])> {
+    let [b"(", [b'"' | b'\'', name @ .., _], b"," | b")", rest @ ..] = call else { return None };
+    let Some(spec) = find(name) else {
+        return name.iter().all(u8::is_ascii_alphabetic).then_some((false, rest));
+    };
+    match (spec.keys, rest) {
+        (Keys::One, [b"KEYS", b"[", _, b"]", b",", rest @ ..])
+        | (_, [b"KEYS", b"[", _, b"]", b")", rest @ ..]) => {
+            Some((spec.is_read() || spec.returns_value(), rest))
+        }
+        (Keys::One, _) if !spec.is_read() && !spec.returns_value() => Some((false, rest)),
+        _ => None,
+    }
+}
+
+#[test]
+fn only_plain_calls_on_declared_keys_pass() {
+    let sure = [
+        "return #redis.call('LRANGE', KEYS[1], 0, -1) -- redis.call(ARGV[1])",
+        "if redis.call(\"get\",KEYS[1]) == ARGV[1] then return server.pcall('del', KEYS[1]) end",
+        "for i = 1, #KEYS do redis.call('HSET', KEYS[i], 'at', redis.call('TIME')[1]) end",
+        "for _, key in ipairs(KEYS) do redis.call('RPUSH', key .. ':log', 1) end",
+        "return redis.error_reply('KEYS')",
+    ];
+    let unsure = [
+        "return redis.call('GET', ARGV[1])",
+        "return redis.call('GET', KEYS[1] or ARGV[1])",
+        "return redis.call('GET', KEYS[1] .. ':more')",
+        "return redis.call('MGET', KEYS[1], 'other')",
+        "return redis.call('HGET', KEYS[1], redis.call('GET', 'other'))",
+        "return redis.call('GE' .. 'T', 'other')",
+        "return redis.call('GE\\84', 'other')",
+        "return redis.call('LPOP', 'other')",
+        "return redis.call('COPY', 'other', KEYS[1])",
+        "return redis.call(unpack(ARGV))",
+        "KEYS[1] = 'other' return redis.call('GET', KEYS[1])",
+        "local KEYS = ARGV return redis.call('GET', KEYS[1])",
+        "local call = redis.call return call('GET', 'other')",
+        "return redis['call']('GET', 'other')",
+        "return redis. --[[ a comment ]] call('GET', 'other')",
+        "return _G['redis'].call('GET', 'other')",
+    ];
+    sure.iter().for_each(|it| assert!(reads_only_declared_keys(it.as_bytes()), "{it}"));
+    unsure.iter().for_each(|it| assert!(!reads_only_declared_keys(it.as_bytes()), "{it}"));
+}
