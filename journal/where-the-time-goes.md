@@ -176,3 +176,8 @@ The goals of 25 and 150 ms are missed even at a quarter, except by the merchant 
 
 The question is why payments fail in the seconds around a provider's return, as 251 did at 4400d14c. One machine has not shown it: its processes share the cores that the returning servers need, and the host of ours now takes half of their time.
 The smallest cluster that has transactions across groups is twenty two-core servers and four four-core gateway machines. They get a quarter of the peak's calls and half of its payments.
+
+**It did not come back.** The provider with all six liars left and returned four times: it was cut off for 20, 12 and 20 s, and once lost its power for 20 s and returned honest. None of 280,000 payments failed, the last three times at the peak's whole 2,000 a second.
+In the second of a return their p99 rose from about 130 ms to 350, and to 550 after the power loss. The run was of the `quick` profile, and took 6 core-hours. So either the cause needs forty servers and sixteen gateways, or a fix since 4400d14c has ended it. The run of the whole peak below asks again.
+
+The only calls that failed were 1,442 that one machine never sent. Its host took 34% of its time, and the other three's 2%.
