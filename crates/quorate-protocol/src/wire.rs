@@ -58,6 +58,9 @@ pub const MAX_LISTED_IDS: usize = FRAME_BUDGET / 2 / size_of::<Id>() + MAX_PAGE_
 
 /// How long a [`Request::Hold`] can last.
 pub const LONGEST_HOLD: Micros = crate::time::SECOND;
+/// After a hold, its credential has none for this many times as long. So any credential may ask, and
+/// a thief can't use up a backup's holds.
+pub const REST_AFTER_HOLD: Micros = 9;
 
 /// The most keys that a page of a listing covers.
 pub const MAX_PAGE_RECORDS: usize = 1 << 16;

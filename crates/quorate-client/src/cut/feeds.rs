@@ -29,7 +29,7 @@ const NOTES_WAITING: usize = 8;
 
 /// What is known of a group.
 pub(super) struct State {
-    /// The number of the round that the next four fields speak of.
+    /// The number of the round that the next five fields speak of.
     pub(super) round: u64,
     /// It may be out of date. Only the lists that [`Feeds::take`] asks for confirm anything.
     pub(super) lists: Lists,
@@ -38,6 +38,8 @@ pub(super) struct State {
     /// An honest member has listed this many ids.
     pub(super) listed: u64,
     pub(super) failure: Option<Reason>,
+    /// Whether an honest member has refused the round's hold.
+    pub(super) is_unheld: bool,
     /// Why a thread has ended.
     pub(super) breakdown: Option<Reason>,
     pub(super) newer_map: Option<Map>,
@@ -95,6 +97,7 @@ impl Feeds {
             has_stragglers: true,
             listed: 0,
             failure: None,
+            is_unheld: false,
             breakdown: None,
             newer_map: None,
             has_gap: false,
@@ -214,7 +217,7 @@ fn follow(
     let mut listing = Listing::new(0, map.clone(), pass).with_fingerprints();
     floor.iter().for_each(|floor| listing.leave_out_below(floor.lowest(listing.slots())));
     listing.members().for_each(|node| endpoint.connect(node, &map.nodes[&node]));
-    let (mut connected, mut gate) = (BTreeSet::new(), Gate::default());
+    let (mut connected, mut unheld, mut gate) = (BTreeSet::new(), BTreeSet::new(), Gate::default());
     let (mut requests, mut holds, mut notes) = (Vec::new(), Vec::new(), VecDeque::new());
     let (mut round, mut must_end, mut now) = (lock(state).round, false, 0);
     loop {
@@ -231,6 +234,7 @@ fn follow(
                 (round, round_began) = (next, now);
                 listing.go_on(now);
                 gate.begin_round();
+                unheld.clear();
             }
             Ok(Order::Take) => must_end = true,
             Ok(Order::Release) | Err(_) => {}
@@ -263,6 +267,7 @@ fn follow(
             let mut state = lock(state);
             (state.round, state.lists.finished, state.failure) = (round, finished, None);
             state.has_stragglers = listing.has_stragglers(now);
+            state.is_unheld = unheld.len() > map.faults();
             state.has_gap |= has_gap;
             state.listed = listing.attested();
             match ending {
@@ -285,6 +290,7 @@ fn follow(
         endpoint.poll(Some(TICK), |event| {
             match event {
                 Event::Reply(node, page @ Reply::Listed { .. }) => return gate.keep(node, page),
+                Event::Reply(node, Reply::Refused { request: HOLD, .. }) => _ = unheld.insert(node),
                 Event::Receiving(node) => return listing.receiving(now, node),
                 Event::Connected(node) => _ = connected.insert(node),
                 Event::Disconnected(node, _) => {

@@ -14,11 +14,12 @@ use quorate_engine::client::{Source, Success};
 use quorate_engine::composite::{Decisions, MAX_BYTES, Window};
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::map::GroupId;
-use quorate_protocol::record::{Id, MAX_VALUE};
+use quorate_protocol::record::{Fingerprint, Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use super::increment::Base;
 use super::stretches::Stretches;
+use super::suspects::Suspects;
 use super::table::{Review, Writer};
 use super::undecided::Undecided;
 use super::views::{Copy, Row};
@@ -31,6 +32,8 @@ use crate::spool::Spool;
 /// How long its reads may wait in queues, at first and at most.
 const DELAY: Micros = 3 * MILLISECOND;
 const LONGEST_DELAY: Micros = 192 * MILLISECOND;
+/// It takes a larger share of a busy cluster if it reads less than this many times as fast as others write.
+const LEAD: u32 = 3;
 /// How many rows may wait for their gets, or for an earlier one's.
 const AHEAD: usize = 1 << 17;
 /// A get that fails for a cause that can pass is tried at least this often.
@@ -45,6 +48,28 @@ struct Batch {
     tries: u32,
     /// Present once a get has failed.
     give_up: Option<Instant>,
+}
+
+/// Says when a round reads too slowly for the rounds to get shorter soon.
+struct Schedule {
+    allowed: Duration,
+    next_look: Duration,
+}
+
+impl Schedule {
+    /// For the changes that were made in `span`.
+    fn new(span: Duration) -> Self {
+        Self { allowed: span / LEAD, next_look: span / LEAD / 8 }
+    }
+
+    /// Takes how long the round has read, and what share of its ids. The windows get time to grow between two looks.
+    fn is_behind(&mut self, elapsed: Duration, share: f64) -> bool {
+        let is_due = elapsed >= self.next_look;
+        if is_due {
+            self.next_look = elapsed + self.allowed / 8;
+        }
+        is_due && elapsed > self.allowed.mul_f64(share)
+    }
 }
 
 /// The gets of one group.
@@ -70,6 +95,8 @@ pub(super) struct Gets {
     pub(super) stretches: Stretches,
     pub(super) decisions: Decisions,
     pub(super) undecided: Undecided,
+    /// Whose lists have caused gets in vain since this was last taken.
+    pub(super) suspects: Suspects,
     /// Present if only the changes are copied.
     pub(super) base: Option<Base>,
     /// The least time that a batch has taken.
@@ -97,6 +124,7 @@ impl Gets {
             stretches: Stretches::default(),
             decisions: Decisions::default(),
             undecided: Undecided::new(settings.max_ids / 8),
+            suspects: Suspects::default(),
             base,
             fastest: Micros::MAX,
             unreadable: Reason::Malformed,
@@ -107,15 +135,6 @@ impl Gets {
             queues: BTreeMap::new(),
             largest: MAX_VALUE,
         })
-    }
-
-    /// Takes a larger share of a busy cluster, so as to read faster than others write. Says whether it could.
-    pub(super) fn hurry(&mut self) -> bool {
-        let can_hurry = self.delay < LONGEST_DELAY;
-        if can_hurry {
-            self.allow_delay(self.delay * 4);
-        }
-        can_hurry
     }
 
     /// Goes back to its first share.
@@ -137,16 +156,18 @@ impl Gets {
     }
 
     /// Gets each id of `review`, and says whether any was not what its copy is. If a get finds the
-    /// write that one before the round found, nothing newer was saved when the round began.
+    /// write that one before the round found, nothing newer was saved when the round began. If the ids are
+    /// changes, `span` is the time in which they were made.
     pub(super) fn run(
         &mut self,
-        review: &mut Review,
+        (review, span): (&mut Review, Option<Duration>),
         output: &mut Writer,
         progress: &mut impl FnMut(u64, f64),
     ) -> Result<bool, Error> {
         // The rows after the first `count`, each with whether it has been got.
         let (mut rows, mut count) = (VecDeque::<(Id, Row, bool)>::new(), 0);
         let (mut running, mut in_flight, mut has_changed) = (FuturesUnordered::new(), 0, false);
+        let (start, mut schedule) = (Instant::now(), span.map(Schedule::new));
         loop {
             // It reads on between batches, so that the first begin soon.
             for _ in
@@ -188,7 +209,15 @@ impl Gets {
                         if let Ok(Success { source: Some(source), .. }) = &read {
                             self.undecided.note(*id, source, &mut self.spool).map_err(failed)?;
                         }
-                        has_changed |= self.keep((id, row), read).map_err(failed)?;
+                        let dispute = read.as_ref().ok().filter(|_| row.is_disputed());
+                        let dispute = dispute.map(|it| (self.listed(id, it), it.bytes_read()));
+                        if self.keep((id, row), read).map_err(failed)? {
+                            has_changed = true;
+                        } else if let Some((record, bytes)) = dispute {
+                            let finished = review.lists[&batch.group].finished;
+                            let members = row.dissenters(record) & finished;
+                            self.suspects.note(batch.group, members, bytes);
+                        }
                         *is_got = true;
                     }
                 }
@@ -203,7 +232,11 @@ impl Gets {
                 output.push(id, &row).map_err(failed)?;
                 (last, count) = (Some(id), count + 1);
             }
-            last.into_iter().for_each(|id| progress(count, share_before(id)));
+            let Some(share) = last.map(share_before) else { continue };
+            progress(count, share);
+            if schedule.as_mut().is_some_and(|it| it.is_behind(start.elapsed(), share)) {
+                self.allow_delay(LONGEST_DELAY.min(4 * self.delay));
+            }
         }
     }
 
@@ -242,6 +275,16 @@ impl Gets {
         reads.map(move |reads| (batch, now, reads))
     }
 
+    fn is_below_floor(&self, id: &Id, rank: Rank) -> bool {
+        self.base.as_ref().is_some_and(|base| rank.ballot < base.floor.of(id))
+    }
+
+    /// What the list of a member that agrees with this get shows.
+    fn listed(&self, id: &Id, read: &Success) -> Option<Fingerprint> {
+        let rank = read.source.map(|it| it.rank).filter(|it| *it != Rank::ABSENT);
+        rank.filter(|it| !self.is_below_floor(id, *it)).map(|it| it.fingerprint)
+    }
+
     /// Makes a get's result the copy of its id. Says whether that changed the copy.
     fn keep(
         &mut self,
@@ -259,9 +302,7 @@ impl Gets {
         }
         // A write below the floor is no change. If it counted, a liar could list another in every round.
         let source = read.as_ref().ok().and_then(|it| it.source.filter(|_| it.found.is_some()));
-        let is_old = source
-            .zip(self.base.as_ref())
-            .is_some_and(|(it, base)| it.rank.ballot < base.floor.of(id));
+        let is_old = source.is_some_and(|it| self.is_below_floor(id, it.rank));
         match row.copy {
             Copy::Unchanged if is_old => Ok(false),
             Copy::Wanted if is_old => self.replace((id, row), read).map(|_| false),
@@ -309,6 +350,18 @@ fn is_older(found: &Source, copy: Rank) -> bool {
     let may_be_dropped =
         found.missing_under.is_some_and(|it| it.clock > 0 && it.ballot > copy.ballot);
     found.rank < copy && !may_be_dropped
+}
+
+#[test]
+fn a_round_hurries_only_while_it_reads_too_slowly() {
+    let hurries = |seconds_for_all: f64| {
+        let mut schedule = Schedule::new(Duration::from_secs(48));
+        let is_behind = |second: &u64| {
+            schedule.is_behind(Duration::from_secs(*second), *second as f64 / seconds_for_all)
+        };
+        Vec::from_iter((0..8).filter(is_behind))
+    };
+    assert_eq!([hurries(15.0), hurries(17.0)], [vec![], vec![2, 4, 6]]);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! key, so a mark names the keys that may have one, and the next increment reads them again.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pollster::block_on;
@@ -21,6 +22,7 @@ use quorate_protocol::time::{Micros, Now};
 use super::floor::Floor;
 use super::record::Record;
 use super::rounds::{Rounds, Stop};
+use super::suspects::Suspects;
 use super::views::Copy;
 use super::{Rows, Settings, Unavailable};
 use crate::error::Error;
@@ -42,11 +44,18 @@ pub struct Mark {
     /// writes by over ten seconds.
     #[borsh(skip)]
     given: Arc<Vec<(Id, Fingerprint)>>,
+    /// Without them, each liar could spoil a hold of every increment.
+    #[borsh(skip)]
+    suspects: Suspects,
+    /// Absent once it has been stored.
+    #[borsh(skip)]
+    made_at: Option<Instant>,
 }
 
 impl Mark {
     fn new(floor: Floor, locked: Vec<Id>) -> Self {
-        Self { floor, locked, given: Arc::default() }
+        let (given, suspects) = Default::default();
+        Self { floor, locked, given, suspects, made_at: Some(Instant::now()) }
     }
 
     /// Makes a first one.
@@ -70,11 +79,16 @@ pub(super) struct Base {
     client: Client,
     /// The ids that the next round gets, even if nobody lists them.
     pub(super) wanted: Vec<Id>,
+    pub(super) suspects: Suspects,
+    /// When the changes began. A mark of unknown age counts as new, so that its increment hurries.
+    pub(super) since: Instant,
 }
 
 impl Base {
     fn new(client: &Client, mark: &Mark) -> Self {
-        Self { floor: mark.floor.clone(), client: client.clone(), wanted: mark.locked.clone() }
+        let Mark { floor, locked, suspects, made_at, .. } = mark.clone();
+        let since = made_at.unwrap_or_else(Instant::now);
+        Self { floor, client: client.clone(), wanted: locked, suspects, since }
     }
 
     /// Takes in a write that has been copied. The records that say what an intent stands for may be unchanged.
@@ -139,7 +153,9 @@ impl Increment {
             Ok(()) => {
                 let time = rounds.time().unwrap_or_default();
                 let floor = rounds.raise(&since.floor);
-                let (mark, given) = (Mark::new(floor, Vec::new()), since.given.clone());
+                let mark =
+                    Mark { suspects: rounds.next_suspects(), ..Mark::new(floor, Vec::new()) };
+                let given = since.given.clone();
                 Ok(Ok(Self { rows: Rows::new(client, rounds)?, mark, given, time }))
             }
             Err(stop) => {
@@ -187,7 +203,7 @@ impl Increment {
     /// It gives nothing for a record that a backup never has, or for a write that the last increment gave.
     fn resolve(&mut self, (id, rank): (Id, Rank), copied: Copied) -> Result<Option<Record>, Error> {
         let body = Plaintext::decode(&copied.0, copied.1).map(|it| it.body);
-        let Mark { floor, locked, given } = &mut self.mark;
+        let Mark { floor, locked, given, .. } = &mut self.mark;
         if matches!(body, Some(Body::Plain(_))) {
             if rank.ballot >= floor.of(&id) && given.len() < MOST_GIVEN {
                 Arc::make_mut(given).push((id, rank.fingerprint));

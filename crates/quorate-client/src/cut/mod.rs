@@ -12,6 +12,7 @@
 mod feeds;
 mod floor;
 mod gets;
+mod holds;
 mod increment;
 mod index;
 mod lists;
@@ -19,6 +20,7 @@ mod overlay;
 mod record;
 mod rounds;
 mod stretches;
+mod suspects;
 mod table;
 mod undecided;
 mod views;
@@ -84,7 +86,7 @@ pub struct Settings {
     pub max_ids: usize,
     /// The least time for which it goes on with rounds that get no shorter.
     pub patience: Duration,
-    /// Whether it has one short hold at most, and gives up if that is not enough.
+    /// Whether its holds are shorter, and it gives up after three.
     pub is_brief: bool,
     /// Whether an increment needs the clocks even if no key expires, because it is to be found by its time.
     pub needs_time: bool,

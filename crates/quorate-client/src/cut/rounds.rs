@@ -19,7 +19,9 @@ use quorate_protocol::wire::LONGEST_HOLD;
 use super::feeds::Feeds;
 use super::floor::Floor;
 use super::gets::Gets;
+use super::holds::Holds;
 use super::increment::Base;
+use super::suspects::Suspects;
 use super::table::{AllLists, Table};
 use super::undecided::Fate;
 use super::views::{Copy, Mentions};
@@ -40,9 +42,11 @@ const SPARE: u64 = 4096;
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// Rounds ask for holds once they are this short, or have stopped getting shorter.
 const SHORT_ROUND: Duration = Duration::from_millis(50);
-/// A brief copy's hold lasts this long, or this many of the quickest round trips if that is longer.
-const BRIEF_HOLD: Micros = 230 * MILLISECOND;
+/// A brief copy's hold lasts up to this long, or this many of the quickest round trips if that is longer.
+const BRIEF_HOLD: Micros = 700 * MILLISECOND;
 const TRIPS_A_HOLD: Micros = 12;
+/// It has this many, and waits for as many rounds that are hardly shorter than the one before.
+const BRIEF_TRIES: u32 = 3;
 /// Clocks that leave a deadline in doubt for longer than this take most of a hold.
 const LONG_DOUBT: Duration = Duration::from_millis(500);
 /// It gives up only after this many rounds that were no shorter than the one before.
@@ -92,10 +96,12 @@ pub(super) struct Rounds {
     /// When that round began, and its lists.
     began_at: Instant,
     lists: AllLists,
+    /// In how long a time that round's changes were made, unless it reads every key.
+    span: Option<Duration>,
     /// The least time that a round's lists have taken.
     fastest: Micros,
-    /// When a brief copy's hold began, and when it ends.
-    hold: Option<(Micros, Micros)>,
+    holds: Holds,
+    suspects: Suspects,
     /// The round at which it can go on, if it has given up between two.
     pub(super) next_round: Option<u64>,
 }
@@ -131,13 +137,15 @@ impl Rounds {
             age: Arc::default(),
             time_per_get: LEAST_TIME_PER_GET,
             table: Table::new(&settings.temp_dir, settings.max_ids as u64 / 8),
+            suspects: base.as_ref().map(|it| it.suspects.clone()).unwrap_or_default(),
             gets: Gets::new(client, settings, base, patience)?,
             times,
             timed_at,
             began_at: timed_at,
             lists: AllLists::default(),
+            span: None,
             fastest: Micros::MAX,
-            hold: None,
+            holds: Holds::default(),
             next_round: None,
         })
     }
@@ -152,6 +160,10 @@ impl Rounds {
     /// The floor for the changes after the last round, given the one that it had.
     pub(super) fn raise(&self, floor: &Floor) -> Floor {
         floor.raised(&self.map, &self.lists)
+    }
+
+    pub(super) fn next_suspects(&self) -> Suspects {
+        self.suspects.clone().halved(FEW_AT_RISK)
     }
 
     /// Finds a floor, and copies nothing. A low one makes the first changes long, so it waits for members that lag.
@@ -174,7 +186,7 @@ impl Rounds {
     }
 
     /// A liar among the first 2f+1 lists could hold the floor down, so it waits a little for the others.
-    fn take_claims(&self) -> Result<AllLists, Stop> {
+    fn take_claims(&mut self) -> Result<AllLists, Stop> {
         let began = Instant::now();
         self.wait_for_lists(0)?;
         let grace = 2 * began.elapsed() + LEAST_GRACE;
@@ -184,29 +196,24 @@ impl Rounds {
         Ok(self.take_lists(0)?.0)
     }
 
-    fn begin_round(&mut self, round: u64, is_held: bool) {
-        let now = Now::read();
-        let hold = self.hold.map_or(LONGEST_HOLD, |(_, end)| end.saturating_sub(now.steady));
-        self.began_at = Instant::now();
-        self.groups.values().for_each(|feeds| feeds.begin(round, is_held.then_some(hold)));
+    /// It begins a hold of this length, unless one is under way or the members rest.
+    fn begin_round(&mut self, round: u64, length: Option<Micros>) {
+        let hold = self.holds.ask(Now::read().steady, length);
+        (self.span, self.began_at) = (Some(self.began_at.elapsed()), Instant::now());
+        self.groups.values().for_each(|feeds| feeds.begin(round, hold));
     }
 
-    /// Whether a brief copy's next round is held. It spends its hold only on short rounds, or on the shortest that
-    /// it can reach.
-    fn holds_briefly(&mut self, took: Duration, has_stalled: bool) -> bool {
+    /// The length of the hold that should begin after a round which took so long, if one should.
+    fn hold_after(&self, (previous, took): (Duration, Duration), stalls: u32) -> Option<Micros> {
+        if !self.settings.is_brief {
+            return (took < SHORT_ROUND || stalls > 0).then_some(LONGEST_HOLD);
+        }
         let trip = self.fastest.min(self.gets.fastest);
         let length = trip.saturating_mul(TRIPS_A_HOLD).clamp(BRIEF_HOLD, LONGEST_HOLD);
-        let is_short = took < Duration::from_micros(length / 4);
-        if self.hold.is_none() && (is_short || has_stalled && !self.gets.hurry()) {
-            let now = Now::read().steady;
-            self.hold = Some((now, now + length));
-        }
-        self.hold.is_some()
-    }
-
-    /// Whether a brief copy's hold has been over for as long as it had lasted.
-    fn has_missed_its_hold(&self) -> bool {
-        self.hold.is_some_and(|(began, end)| Now::read().steady > end + (end - began))
+        // The first held round has the last round's changes, so it waits for a shorter one. After a very long one,
+        // a hold would only delay the writers.
+        let is_near = took <= previous && took < Duration::from_micros(2 * length);
+        (took < SHORT_ROUND || stalls >= BRIEF_TRIES && is_near).then_some(length)
     }
 
     /// Brings the times up to now. Reading the clocks would take a part of a hold, so under one it
@@ -226,6 +233,7 @@ impl Rounds {
     fn open_feeds(&mut self, round: u64) -> Result<(), Stop> {
         self.groups.clear();
         self.began_at = Instant::now();
+        self.span = self.gets.base.as_ref().map(|base| base.since.elapsed());
         let (layout, access) = (&self.map.layout, self.client.access());
         let firsts =
             BTreeMap::from_iter(layout.slots.iter().enumerate().rev().map(|(n, &it)| (it, n)));
@@ -254,22 +262,22 @@ impl Rounds {
     /// Ends when the copy is the namespace as it was when the last round began. If it has given up, a later call
     /// goes on with the same copy.
     pub(super) fn run(&mut self, mut progress: impl FnMut(u64, f64)) -> Result<(), Stop> {
-        let (mut previous, mut is_held) = (None::<Duration>, false);
+        let (mut previous, mut length, mut stalls) = (None::<Duration>, None, 0);
         let (mut patience, mut wasted) = (self.settings.patience, Duration::ZERO);
         let (mut why, mut has_changed) = (Unavailable::Busy, true);
         let first = self.next_round.take();
         match first {
             None => self.open_feeds(0)?,
             Some(round) => {
-                self.hold = None;
+                self.holds = Holds::default();
                 self.gets.relax();
                 (self.times, self.timed_at) = first_times(&self.client, self.settings.needs_time)?;
-                self.begin_round(round, false);
+                self.begin_round(round, None);
             }
         }
         for round in first.unwrap_or(0).. {
             let began = Instant::now();
-            let mut newer_map = None;
+            let (hold, mut newer_map) = (self.holds.left(Now::read().steady), None);
             // Without times, the copy fails at its first deadline.
             let decisions = &mut self.gets.decisions;
             match self.times {
@@ -277,7 +285,7 @@ impl Rounds {
                 Ok(times) => decisions.go_on(times),
                 Err(_) => {}
             }
-            let ended = self.run_round(round, &mut progress);
+            let ended = self.run_round((round, hold), &mut progress);
             let doubt = self.times.as_ref().map_or(0, |_| self.gets.decisions.doubt());
             // Rounds with no times have fixed no instant.
             has_changed = !matches!(ended, Ok(false)) || self.times.is_err();
@@ -288,7 +296,7 @@ impl Rounds {
                     wasted += doubt.min(patience / LEAST_SETBACKS);
                     why = if doubt > LONG_DOUBT { Unavailable::Clock } else { why };
                     self.update_times(true);
-                    self.begin_round(round + 1, is_held);
+                    self.begin_round(round + 1, length);
                     continue;
                 }
                 Ok(false) => match self.follow_undecided_writes()? {
@@ -309,34 +317,34 @@ impl Rounds {
                 Err(stop) => return Err(stop),
             }
             // A merge can outlast a hold, so it waits for as long as lookups stay cheap.
+            let is_held = self.holds.left(Now::read().steady).is_some();
             self.table.compact(&self.map, if is_held { 12 } else { 0 })?;
             let took = began.elapsed();
             let has_shrunk = |share| previous.is_none_or(|it| took < it.mul_f64(share));
-            if previous.is_some() && self.settings.is_brief {
-                is_held = self.holds_briefly(took, !has_shrunk(0.75));
-            } else if previous.is_some() && (took < SHORT_ROUND || !has_shrunk(0.75)) {
-                is_held = true;
-                self.gets.hurry();
-            }
+            stalls += u32::from(!has_shrunk(0.75));
+            length = previous.and_then(|previous| self.hold_after((previous, took), stalls));
             if previous.is_none() {
                 patience = patience.max(took);
             }
             if !has_shrunk(0.9) || newer_map.is_some() {
                 wasted += took.min(patience / LEAST_SETBACKS);
             }
-            if wasted >= patience || self.has_missed_its_hold() {
+            let is_spent = self.holds.ended(Now::read().steady) >= BRIEF_TRIES;
+            // A round that has begun in a hold may have found its last changes.
+            if wasted >= patience || self.settings.is_brief && is_spent && hold.is_none() {
                 self.groups.values().for_each(Feeds::release);
                 self.next_round = Some(round + 1);
                 return Err(Stop::Unavailable(why));
             }
-            self.update_times(is_held);
+            self.update_times(is_held || length.is_some());
             // Every get has ended, and one round covers all groups.
             previous = newer_map.is_none().then_some(took);
             if let Some(map) = newer_map {
-                (self.map, is_held) = (map, false);
+                (self.map, length, stalls) = (map, None, 0);
+                self.holds.release(Now::read().steady);
                 self.open_feeds(round + 1)?;
             } else {
-                self.begin_round(round + 1, is_held);
+                self.begin_round(round + 1, length);
             }
         }
         Ok(())
@@ -344,6 +352,7 @@ impl Rounds {
 
     /// Ends the hold, and learns what becomes of the copy's undecided writes.
     fn follow_undecided_writes(&mut self) -> io::Result<Fate> {
+        self.holds.release(Now::read().steady);
         let (at_once, release) =
             (self.gets.at_once(), || self.groups.values().for_each(Feeds::release));
         let Gets { undecided, spool, .. } = &mut self.gets;
@@ -402,10 +411,14 @@ impl Rounds {
         }
     }
 
-    /// Says whether any copy has changed.
-    fn run_round(&mut self, round: u64, progress: &mut impl FnMut(u64, f64)) -> Result<bool, Stop> {
+    /// Says whether any copy has changed. `hold` is what was left of one when the round began.
+    fn run_round(
+        &mut self,
+        (round, hold): (u64, Option<Micros>),
+        progress: &mut impl FnMut(u64, f64),
+    ) -> Result<bool, Stop> {
         let began = Instant::now();
-        self.wait_for_lists(round)?;
+        let quorate = self.wait_for_lists(round)?;
         let (lists, mentions) = self.take_lists(round)?;
         let (listing, mut count) = (began.elapsed(), 0);
         let progress = &mut |so_far, share| {
@@ -417,14 +430,31 @@ impl Rounds {
         let mut review =
             self.table.review(&self.map, &lists, (mentions, wanted.unwrap_or_default()))?;
         let mut got = self.table.writer(&self.map)?;
-        let has_changed = self.gets.run(&mut review, &mut got, progress).map_err(Stop::Failed)?;
+        let has_changed =
+            self.gets.run((&mut review, self.span), &mut got, progress).map_err(Stop::Failed)?;
         self.table.add([review.confirmed, got])?;
         self.lists = lists;
+        self.suspects.add(std::mem::take(&mut self.gets.suspects), FEW_AT_RISK);
+        let is_refused = hold.is_some() && self.groups.values().all(|it| it.state().is_unheld);
+        if is_refused {
+            self.holds.refused();
+        }
         if count > FEW_AT_RISK {
             self.time_per_get =
                 LEAST_TIME_PER_GET.max((began.elapsed() - listing).div_f64(count as f64));
         }
-        tracing::debug!(round, ?listing, took = ?began.elapsed(), count, "a snapshot's round ended");
+        let (hold, took) =
+            (hold.filter(|_| !is_refused).map(Duration::from_micros), began.elapsed());
+        tracing::debug!(
+            round,
+            ?hold,
+            ?quorate,
+            ?listing,
+            ?took,
+            count,
+            has_changed,
+            "a snapshot's round ended"
+        );
         self.check()?;
         Ok(has_changed || self.gets.base.as_ref().is_some_and(|it| !it.wanted.is_empty()))
     }
@@ -454,12 +484,12 @@ impl Rounds {
         if is_over || !error.is_retryable() { Err(Stop::Failed(error)) } else { Ok(()) }
     }
 
-    /// Waits for 2f+1 lists from each group, and for more if they may spare many gets.
-    fn wait_for_lists(&self, round: u64) -> Result<(), Stop> {
+    /// Waits for 2f+1 lists from each group, and for more if they may spare many gets. Says how long the former took.
+    fn wait_for_lists(&mut self, round: u64) -> Result<Duration, Stop> {
         let (began, mut quorate_after, mut give_up) = (Instant::now(), None, None);
         loop {
             self.check_quorums(round, &mut give_up)?;
-            let (mut is_quorate, mut most_at_risk) = (true, 0);
+            let (mut is_quorate, mut most_at_risk, mut most_in_vain) = (true, 0, 0);
             for (&group, feeds) in &self.groups {
                 let mut state = feeds.state();
                 if state.round != round || state.lists.finished.count_ones() < state.lists.quorum {
@@ -471,13 +501,20 @@ impl Rounds {
                     // Whole lists have not been compared yet, so any of their ids may be disputed.
                     let unknown = if state.spare == u64::MAX { state.listed } else { 0 };
                     most_at_risk = most_at_risk.max(at_risk + unknown);
+                    most_in_vain = most_in_vain.max(self.suspects.at_risk(group, &state.lists));
                 }
             }
             if is_quorate {
                 let took: Duration = *quorate_after.get_or_insert_with(|| began.elapsed());
-                let grace = took + LEAST_GRACE + self.time_per_get.mul_f64(most_at_risk as f64);
-                if most_at_risk <= FEW_AT_RISK || began.elapsed() >= took + grace {
-                    return Ok(());
+                let gets = self.time_per_get.mul_f64(most_at_risk as f64)
+                    + LEAST_TIME_PER_GET.mul_f64(most_in_vain as f64);
+                let grace = took + LEAST_GRACE + gets;
+                if most_at_risk.max(most_in_vain) <= FEW_AT_RISK || began.elapsed() >= took + grace
+                {
+                    for (&group, feeds) in &self.groups {
+                        self.suspects.acquit(group, &feeds.state().lists);
+                    }
+                    return Ok(took);
                 }
             }
             std::thread::sleep(TICK);

@@ -176,7 +176,7 @@ pub(super) struct Table {
 
 /// One round's pass over the table. It gives the rows whose copies need a get, in order.
 pub(super) struct Review<'a> {
-    lists: &'a AllLists,
+    pub(super) lists: &'a AllLists,
     mentions: Merge<Mentions>,
     finders: Vec<Finder>,
     wanted: Vec<Id>,

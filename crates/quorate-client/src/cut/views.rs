@@ -118,6 +118,15 @@ impl Row {
         self.basis == Verdict::Disputed
     }
 
+    /// The members whose lists differ from one that shows this record, or none.
+    pub(super) fn dissenters(&self, record: Option<Fingerprint>) -> Witnesses {
+        let same = self.mentions.0.iter().filter(|it| it.record == record);
+        match record {
+            Some(_) => !same.fold(0, |all, it| all | it.members),
+            None => self.mentions.members(),
+        }
+    }
+
     /// Stands for a row that may exist, and is not worth looking up.
     pub(super) fn forgotten(age: Age) -> Self {
         let mentions = Mentions(smallvec![Mention { record: None, members: Witnesses::MAX, age }]);
@@ -161,7 +170,7 @@ impl Lists {
         self.began_at.iter().filter(|(_, began)| *began <= age).fold(0, |all, (one, _)| all | one)
     }
 
-    fn is_quorum(&self, members: Witnesses) -> bool {
+    pub(super) fn is_quorum(&self, members: Witnesses) -> bool {
         (members & self.finished).count_ones() >= self.quorum
     }
 

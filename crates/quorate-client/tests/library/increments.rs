@@ -1,7 +1,7 @@
 //! Copies of what has changed since a mark.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use quorate_member::{Event, Machine, Output};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::record::Fingerprint;
-use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;
 
@@ -195,13 +195,13 @@ fn an_increment_has_a_delete_until_it_is_refused() {
     }
 }
 
-/// Notes the time of each request for a hold.
-struct Holds(Arc<Mutex<Vec<Micros>>>);
+/// Notes when each request for a hold came, and the time that it asked for.
+struct Holds(Arc<Mutex<Vec<(Micros, Micros)>>>);
 
 impl Meddler for Holds {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         if let Event::Request(_, Request::Hold { time, .. }) = event {
-            self.0.lock().unwrap().push(time);
+            self.0.lock().unwrap().push((now.steady, time));
         }
         replica.handle(now, event);
     }
@@ -212,7 +212,7 @@ impl Meddler for Holds {
 }
 
 #[test]
-fn a_brief_increment_that_never_catches_up_has_one_hold() {
+fn a_brief_increment_that_never_catches_up_has_three_holds() {
     let (mut cluster, times) = (TestCluster::start(1), Arc::<Mutex<_>>::default());
     let own = Arc::clone(&times);
     cluster.servers[0].start(move |replica| Meddled(replica, Holds(own.clone())));
@@ -224,9 +224,99 @@ fn a_brief_increment_that_never_catches_up_has_one_hold() {
     let increment = Increment::take(&backup.client, &settings, &backup.mark, write).unwrap();
     assert_eq!(increment.err(), Some(Unavailable::Busy));
     let mut times = times.lock().unwrap();
-    times.retain(|time| *time > 0);
-    // Each asks for what is left of the first.
-    assert!(!times.is_empty() && times.is_sorted_by(|a, b| a > b), "{times:?}");
+    times.retain(|(_, time)| *time > 0);
+    // Each later request of a hold asks for what is left of it.
+    let holds = Vec::from_iter(times.chunk_by(|a, b| a.1 > b.1 && b.0 < a.0 + 3 * SECOND));
+    assert!(holds.len() == 3 && times.iter().all(|it| it.1 <= 750 * MILLISECOND), "{times:?}");
+}
+
+/// Begins each list this much later than it is asked for.
+struct LateLists(Micros, VecDeque<(Micros, Event)>);
+
+impl Meddler for LateLists {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match event {
+            Event::Request(_, Request::List { .. }) => {
+                self.1.push_back((now.steady + self.0, event))
+            }
+            _ => replica.handle(now, event),
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        while let Some((_, event)) = self.1.pop_front_if(|it| it.0 <= now.steady) {
+            replica.handle(now, event);
+        }
+        replica.poll(now, outputs);
+    }
+
+    fn next_wake(&self) -> Micros {
+        self.1.front().map_or(Micros::MAX, |it| it.0)
+    }
+}
+
+#[test]
+fn a_brief_increment_catches_up_although_its_lists_take_far_longer_than_a_round_trip() {
+    let mut cluster = TestCluster::start(1);
+    for server in &mut cluster.servers {
+        server.start(|replica| Meddled(replica, LateLists(130 * MILLISECOND, VecDeque::new())));
+    }
+    cluster.wait_until_voting();
+    let (client, backup, is_over) =
+        (cluster.client(), Backup::new(&cluster), AtomicBool::new(false));
+    client.put("k", "old").wait().unwrap();
+    let (brief, mut missed) = (Settings { is_brief: true, ..settings() }, Missed::default());
+    let has_caught_up = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(SeqCst) {
+                client.put("k", "new").wait().unwrap();
+            }
+        });
+        let has_caught_up = (0..4).any(|_| {
+            let taken =
+                Increment::go_on(&backup.client, &brief, (&backup.mark, &mut missed), |_, _| {});
+            matches!(taken, Ok(Ok(_)))
+        });
+        is_over.store(true, SeqCst);
+        has_caught_up
+    });
+    assert!(has_caught_up);
+}
+
+/// Lists false fingerprints, and counts its lists.
+struct FalseLists(Arc<AtomicUsize>);
+
+impl Meddler for FalseLists {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        for output in outputs {
+            if let Output::Reply(_, Reply::Listed { fingerprints, .. }) = output {
+                fingerprints.fill(Fingerprint([7; _]));
+                self.0.fetch_add(1, SeqCst);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_near_liar_does_not_have_large_values_read_in_every_round() {
+    const LARGE: u64 = 20;
+    let (mut cluster, rounds) = (TestCluster::start(1), Arc::<AtomicUsize>::default());
+    let own = Arc::clone(&rounds);
+    cluster.servers[0].start(move |replica| Meddled(replica, FalseLists(own.clone())));
+    cluster.servers[1].start(|replica| Meddled(replica, LateLists(SECOND / 10, VecDeque::new())));
+    cluster.wait_until_voting();
+    let (client, mut backup) = (cluster.client(), Backup::new(&cluster));
+    (0..LARGE).for_each(|n| _ = client.put(format!("k{n}"), vec![0; 1_000_000]).wait().unwrap());
+    let mut gets = BTreeMap::new();
+    let go_on = |count, _| {
+        if gets.insert(rounds.load(SeqCst), count).is_none() && gets.len() < 12 {
+            client.put("busy", "").wait().unwrap();
+        }
+    };
+    let increment = Increment::take(&backup.client, &settings(), &backup.mark, go_on);
+    assert_eq!(backup.apply(increment.unwrap().unwrap()), LARGE as usize + 1);
+    assert!(gets.values().any(|count| *count < LARGE), "{gets:?}");
 }
 
 #[test]
@@ -235,7 +325,7 @@ fn an_increment_that_has_missed_its_hold_goes_on_with_its_copy() {
     let (client, mut backup) = (cluster.client(), Backup::new(&cluster));
     let puts = Vec::from_iter((0..500).map(|n| client.put(format!("k{n}"), "old")));
     puts.into_iter().for_each(|it| _ = it.wait().unwrap());
-    let brief = Settings { is_brief: true, patience: 100 * PATIENCE, ..settings() };
+    let brief = Settings { is_brief: true, patience: Duration::from_secs(1), ..settings() };
     let mut missed = Missed::default();
     for _ in 0..2 {
         let write = |_, _| _ = client.put("k0", "busy").wait().unwrap();

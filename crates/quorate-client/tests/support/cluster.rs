@@ -187,6 +187,10 @@ pub trait Meddler {
     }
 
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>);
+
+    fn next_wake(&self) -> Micros {
+        Micros::MAX
+    }
 }
 
 /// A replica with a [`Meddler`], for [`Server::start`].
@@ -202,7 +206,7 @@ impl<M: Meddler> Machine for Meddled<M> {
     }
 
     fn next_wake(&self) -> Micros {
-        self.0.next_wake()
+        self.0.next_wake().min(self.1.next_wake())
     }
 
     fn status(&self) -> Status {

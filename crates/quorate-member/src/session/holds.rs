@@ -11,11 +11,8 @@ use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::Micros;
-use quorate_protocol::wire::{LONGEST_HOLD, Refusal, Reply, Request, RequestId};
+use quorate_protocol::wire::{LONGEST_HOLD, REST_AFTER_HOLD, Refusal, Reply, Request, RequestId};
 
-/// After a hold, its credential has none for this many times as long. So any credential may ask, and
-/// a thief can't use up a backup's holds.
-const REST: Micros = 9;
 /// A namespace has no hold while this many of its credentials rest.
 const MAX_RESTING: usize = 3;
 /// A write ends the largest hold if all holds would then have one part in this many of what may wait for the disk.
@@ -101,7 +98,7 @@ impl<S: Storage> Replica<S> {
         let now = self.now.steady;
         let due = self.serving.inbound.holds.active.extract_if(.., |_, hold| hold.until <= now);
         for (namespace, hold) in Vec::from_iter(due) {
-            let rest = REST * (hold.until - hold.began);
+            let rest = REST_AFTER_HOLD * (hold.until - hold.began);
             self.serving
                 .inbound
                 .holds
