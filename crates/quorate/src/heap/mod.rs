@@ -70,20 +70,28 @@ fn keep() {
     let statm = File::open("/proc/self/statm").ok();
     // SAFETY: It only reads an option.
     let has_huge_pages = unsafe { mi_option_get(ALLOW_THP) } != 0;
-    let (mut period, mut tidied) = ((Instant::now(), cpu_time()), Instant::now());
+    let mut look = (Instant::now(), cpu_time());
+    let (mut period, mut tidied) = (look, look.0);
     // A process inherits the kernel's setting for huge pages, so the first round always sets that.
-    let (mut is_quiet, mut was_frugal) = (false, None);
+    let (mut is_quiet, mut was_frugal, mut given_back) = (false, None, 0);
+    let read_resident = || statm.as_ref().and_then(resident_bytes).unwrap_or(0);
     loop {
-        let resident = statm.as_ref().and_then(resident_bytes).unwrap_or(0);
+        let resident = read_resident();
         quorate_gateway::report_resident(resident);
         let room = MARK.load(Relaxed).saturating_sub(resident);
-        let (used, has_ended) = (cpu_time() - period.1, period.0.elapsed() >= QUIET_PERIOD);
+        let (then, before) = std::mem::replace(&mut look, (Instant::now(), cpu_time()));
+        let is_calm = (look.1 - before).div_duration_f64(look.0 - then)
+            <= QUIET_CPU.div_duration_f64(QUIET_PERIOD);
+        // A load that has begun late in a period would have its pages split by the purge, so the period goes on.
+        let used = look.1 - period.1;
+        let has_ended = look.0 - period.0 >= QUIET_PERIOD && (is_calm || used > QUIET_CPU);
         is_quiet = (is_quiet || has_ended) && used <= QUIET_CPU;
         if has_ended {
-            period = (Instant::now(), cpu_time());
+            period = look;
         }
-        // The kernel would otherwise fill the holes of a purge, to make huge pages of them again.
-        let is_frugal = is_quiet || room == 0;
+        // The kernel would otherwise fill the holes of a purge, to make huge pages of them again. A process that has
+        // yet to grow has none, and would build its heap of small pages once its load comes.
+        let is_frugal = is_quiet && given_back > HUGE_PAGE_KIB as u64 * 1024 || room == 0;
         if has_huge_pages && was_frugal.replace(is_frugal) != Some(is_frugal) {
             _ = disable_transparent_huge_pages(is_frugal);
         }
@@ -93,6 +101,7 @@ fn keep() {
                 cache::ask_threads_to_tidy();
             }
             purge();
+            given_back += resident.saturating_sub(read_resident());
         }
         let pause = Duration::from_secs_f64(room as f64 / FASTEST_GROWTH);
         thread::park_timeout(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
