@@ -30,7 +30,6 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Wide `MGET`s | A read of over 16 keys locks them at its own gateway, so writers keep a quarter of their rate. A key's home also rests on each gateway's own history, so it can have two | Send every locking read home, and let the home announce its keys |
 | Deadlocked updates | A preempted attempt must write its key again, and queues behind an update of its own client, which waits 250 ms for that attempt. The rate falls to a fiftieth | Let an attempt's write pass an update that it blocks |
 | Homes | A home waits for consent for a quarter of its own timeout, and a dismissed write returns to it. Only the home applies the limit of 16 KiB, and a `SET` is shown no value. An origin never learns that a script is slow there. A link that has never failed takes jobs while it dials | Run a write at its own gateway once its home has failed it |
-| Halved waves | A new connection has seen no value's size, so its pipeline goes as one transaction. Each half reads its values again, and no reply renews the timeout | Size the next wave by the values that were read |
 | Scripts' missing keys | A run is shown an undeclared key as absent, and a missing page's elements as empty. A script that raises an error on that finds one more in each run | Fetch more with each run |
 | Similar strings | Lua 5.1.5 hashes 32 bytes of a string, so the time grows with the square of their count | Hash every byte, as Redis does |
 | Slow `DEL`s | Values are read in waves of 4 MiB, one after another, so 120 MiB take over 30 rounds | Let those waves overlap |

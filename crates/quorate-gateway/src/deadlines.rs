@@ -191,8 +191,12 @@ impl Deadlines {
 
     /// Whether each reply before a step begins its timeout anew.
     pub(crate) fn is_renewed(&self, step: u64, terms: Terms) -> bool {
-        self.held_back.contains(&step)
-            && !(self.is_timed_whole() || terms.may_write && self.may_be_given_up(terms.arrived))
+        self.held_back.contains(&step) && self.is_renewable(terms)
+    }
+
+    /// The same for a step that has yet to be held back.
+    pub(crate) fn is_renewable(&self, terms: Terms) -> bool {
+        !(self.is_timed_whole() || terms.may_write && self.may_be_given_up(terms.arrived))
     }
 
     /// Whether a long pipeline's last reply is half a timeout old, and the next would renew its timeouts.

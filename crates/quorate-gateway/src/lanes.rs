@@ -524,7 +524,7 @@ impl<S: Store> Lanes<S> {
         }
         match (run.serves, found) {
             (Serves::Remedy, found) => self.end_remedy(id, found.err(), now),
-            (Serves::Wave(wave), found) => self.end_wave(*wave, found, now),
+            (Serves::Wave(wave), found) => self.end_wave(*wave, found, (run.began, now)),
             (Serves::Call(_), Ok(Done::Reply(reply))) => self.end_call(id, Ok(reply)),
             (Serves::Call(_), Ok(Done::Strayed(transaction))) => self.make_barrier(id, transaction),
             (Serves::Call(_), Err(failure)) => self.end_call(id, Err(failure)),

@@ -35,6 +35,8 @@ const FRAMING: usize = 40;
 /// How much the keys of a transaction may hold, and those of one command, such as a `DEL` of large values.
 pub(crate) const MAX_HELD: usize = 32 << 20;
 const MAX_HELD_BY_ONE: usize = 128 << 20;
+/// The same for the keys that a wave writes, each of whose values it sends to every server up to three times.
+const MAX_REWRITTEN: usize = 4 << 20;
 /// By how much its commands may grow the keys that they write, even if later ones delete those.
 const MAX_GROWTH: usize = 32 << 20;
 const OVERHEAD: usize = 128;
@@ -207,7 +209,14 @@ impl Transaction {
 
     /// How much its keys may hold.
     pub(crate) fn max_held(&self) -> usize {
-        if self.is_bare && self.scripts().next().is_none() { MAX_HELD_BY_ONE } else { MAX_HELD }
+        match self.keys.iter().filter(|key| key.may_write).count() {
+            // The client counts all keys together, so those that are only read are taken to be as large.
+            written @ 1.. if self.is_merged => {
+                MAX_HELD.min(MAX_REWRITTEN * self.keys.len() / written)
+            }
+            _ if self.is_bare && self.scripts().next().is_none() => MAX_HELD_BY_ONE,
+            _ => MAX_HELD,
+        }
     }
 
     pub(crate) fn has_watch(&self) -> bool {

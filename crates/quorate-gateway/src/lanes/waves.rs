@@ -31,13 +31,16 @@ pub(super) struct Waves {
     /// The most members of a wave. One that fails halves it, and each success adds a quarter.
     most: usize,
     has_failed: bool,
+    /// The step that runs by itself, since another wave that fails would leave it too little time. Its reply renews the
+    /// others' timeouts.
+    scout: Option<StepId>,
     /// The time that a call is thought to need. Only one that runs out of time raises it.
     needed: Duration,
 }
 
 impl Default for Waves {
     fn default() -> Self {
-        Self { most: usize::MAX, has_failed: false, needed: Duration::ZERO }
+        Self { most: usize::MAX, has_failed: false, scout: None, needed: Duration::ZERO }
     }
 }
 
@@ -71,7 +74,10 @@ impl<S: Store> Lanes<S> {
     pub(super) fn wave(&mut self, first: StepId, start: Start) -> Option<Vec<StepId>> {
         let (own, is_ordered) = (&self.steps[first], self.sequence.is_some());
         self.window.is_cramped = false;
-        if own.next().is_empty() || !is_ordered && own.on_key().is_some() {
+        if own.next().is_empty()
+            || self.waves.scout == Some(first)
+            || !is_ordered && own.on_key().is_some()
+        {
             return None;
         }
         let rooms = (start.account.room(false), self.store.reply_room());
@@ -189,7 +195,12 @@ impl<S: Store> Lanes<S> {
     }
 
     /// Ends the members of a wave, or has them start again.
-    pub(super) fn end_wave(&mut self, Wave { members, .. }: Wave, found: Found, now: Instant) {
+    pub(super) fn end_wave(
+        &mut self,
+        Wave { members, .. }: Wave,
+        found: Found,
+        (began, now): (Instant, Instant),
+    ) {
         let mut left = &members[..];
         self.waves.has_failed = found.is_err();
         match found {
@@ -219,6 +230,10 @@ impl<S: Store> Lanes<S> {
         }
         self.sequence.iter_mut().for_each(|it| it.note_start(0, 0));
         if left.len() == members.len() {
+            let is_late =
+                self.due(members[0]) <= now + (now - began) + self.deadlines.timeout() / 2;
+            let is_renewable = |id: &StepId| self.deadlines.is_renewable(self.steps[*id].terms);
+            self.waves.scout = (is_late && members.iter().all(is_renewable)).then_some(members[0]);
             self.waves.most = members.len() / 2;
             self.steps.resume(members[0]);
         }

@@ -380,7 +380,11 @@ impl Queue for Calls {
                         }
                         let read = |key| values.get(key).cloned().flatten();
                         let mut contents: Vec<_> = transaction.keys().map(read).collect();
-                        room.saw(contents.iter().flatten().map(|it| it.bytes.len()));
+                        let sizes = || contents.iter().flatten().map(|it| it.bytes.len());
+                        if sizes().sum::<usize>() > transaction.max_held() {
+                            return Err(Failure::own_fault("its keys hold too much"));
+                        }
+                        room.saw(sizes());
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
                         let written = &mut vec![false; new.len()];
                         let (pages, fits) = (Default::default(), fits.expect("it is a call"));

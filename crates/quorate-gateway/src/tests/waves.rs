@@ -384,6 +384,19 @@ async fn a_pipeline_past_the_depth_waits_and_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pipeline_on_large_values_does_not_time_out_while_its_waves_are_halved() {
+    for round in [100, 300, 600] {
+        let gateway = Gateway::new();
+        gateway.fill(200, 300_000);
+        gateway.state().usual_fate = Some(Fate::After(round));
+        let mut peer = gateway.connect();
+        peer.send(String::from_iter((0..200).map(|key| format!("EXPIRE {key} 3600\n")))).await;
+        assert_eq!(peer.first_lines(200).await, [":1"; 200], "{round} ms");
+        assert!(gateway.started().len() > 200 / 13, "a wave has rewritten over 4 MiB");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_patient_wave_outlasts_its_timeout() {
     for (library, is_patient) in [("redis-py", false), ("ioredis", true)] {
         let gateway = Gateway::new();
