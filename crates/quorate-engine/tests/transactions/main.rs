@@ -3,6 +3,7 @@
 mod consent;
 mod cuts;
 mod deadlines;
+mod expiring;
 mod floods;
 mod full;
 mod giving_up;

@@ -1,11 +1,11 @@
-//! A busy key does not wait for the cold key of one of its members.
+//! How long attempts wait for the keys that other clients have.
 
 use futures_util::FutureExt;
 use quorate_engine::composite::PATIENCE;
-use quorate_engine::envelope::Content;
+use quorate_engine::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Ask, World, declare, put};
+use crate::world::{Ask, World, declare, id, put};
 
 #[test]
 fn a_member_whose_key_a_rival_has_holds_up_no_other() {
@@ -89,5 +89,69 @@ fn homes_that_share_their_payers_keep_up() {
     }
     waits.sort_unstable();
     let rounds = [50, 90, 99, 100].map(|share| waits[(waits.len() - 1) * share / 100]);
+    println!(
+        "RR {rounds:?} {} {}",
+        waits.iter().filter(|it| **it > 1000).count(),
+        waits.iter().map(|it| *it.min(&40)).sum::<u64>() as f64 / waits.len() as f64
+    ); //QT
     assert!(calls.is_empty() && rounds[1] <= 7 && rounds[3] < 30, "{rounds:?}");
+}
+
+/// The rival keeps `held` locked, and is too patient to be aborted. The wide member is like the spill of a list.
+#[test]
+fn a_member_whose_key_is_always_held_fails_alone() {
+    for width in [1, 30] {
+        let mut world = World::new();
+        world.round_trip = 20 * MILLISECOND;
+        let (home, rival) = (world.client(true, PATIENCE), world.client(true, 20 * PATIENCE));
+        let (home, mut record) = (home.holding_at_most(32 << 20), None);
+        world.hold(move |key, ask| ask == Ask::Commit && *record.get_or_insert(key) == key);
+        let fill = |all: &mut [_]| all.fill(Some(Content::string(vec![1])));
+        let _holder = rival.transact_declared(world.time + 10 * SECOND, declare("held"), fill);
+        world.pass(10 * world.round_trip);
+        let pages = Vec::from_iter((0..width).map(|it| format!("page{it}"))).join(" ");
+        let waits = world.load(100, |world, round| {
+            let payers = (0..20).map(|it| format!("p{round}/{it}"));
+            let others = payers.chain((round == 10).then(|| format!("held {pages}")));
+            others.map(|keys| world.set(&home, &format!("shop {keys}"), (2, None))).collect()
+        });
+        assert!(matches!(waits[..], [.., ..20, u64::MAX]), "{width}: {:?}", &waits[1990..]);
+    }
+}
+
+/// An attempt's prepare of `a` waits behind an update of its own client, and so comes later than that of `b`.
+#[test]
+fn updates_and_transactions_of_one_key_do_not_wait_in_a_circle() {
+    let mut world = World::new();
+    let clients = [(); 3].map(|()| world.client(true, PATIENCE));
+    let mut choice = 1_u64;
+    let waits = world.load(3000, |world, _| {
+        choice = choice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        let (client, kind) = ((choice >> 33) as usize % 3, (choice >> 43) % 16);
+        if kind == 0 {
+            world.start(client, "a", put("a", vec![1], None));
+        }
+        Vec::from_iter(
+            (kind == 1).then(|| world.set(&clients[client], "a b", (choice as u8, None))),
+        )
+    });
+    assert!(waits.last() < Some(&100), "{:?}", &waits[waits.len() - 10..]);
+}
+
+/// The owner has locked `b` and lost its turn at `a`. The rival keeps that while it waits at `b`.
+#[test]
+fn an_attempt_does_not_wait_with_its_intents_for_a_rival_that_waits_at_those() {
+    let mut world = World::new();
+    let (owner, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    world.wait(world.set(&rival, "warm", (1, None))).unwrap();
+    world.hold(|key, ask| ask == Ask::Lock && key == id(Space::User, b"a"));
+    let first = world.set(&owner, "a b", (1, None));
+    world.pass(3 * MILLISECOND);
+    assert!(world.is_locked("b"));
+    world.registers.end_turn(id(Space::User, b"a"));
+    let second = world.set(&rival, "a b", (2, None));
+    world.pass(2 * MILLISECOND);
+    world.heal();
+    let (ended, rounds) = world.count_rounds(futures_util::future::try_join(first, second));
+    assert!(ended.is_ok() && rounds < 50, "{rounds}");
 }

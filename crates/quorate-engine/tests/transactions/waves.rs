@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use futures_util::FutureExt;
-use quorate_engine::composite::{Committed, PATIENCE, Spawned, Spawner};
+use quorate_engine::composite::{Committed, Declared, PATIENCE, Spawned, Spawner};
 use quorate_engine::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -245,4 +245,28 @@ fn known_issue_a_reader_waits_for_a_crashed_wave() {
     world.pass(20 * SECOND);
     let reader = world.client(false, PATIENCE);
     world.wait(reader.snapshot(world.deadline(), names("total"))).expect("the reader waited");
+}
+
+/// Each of 48 connections reads 27 of 5,000 keys and writes five, again and again.
+#[test]
+fn waves_that_share_keys_do_not_fail_each_others_validations() {
+    let mut world = World::new();
+    world.round_trip = 20 * MILLISECOND;
+    let (client, mut choice) = (world.client(true, PATIENCE).divisible(true), 1_u64);
+    let waits = world.load(60, |world, round| {
+        let wave = |_| {
+            choice = choice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let (first, step) = (choice >> 33, 1 + (choice >> 20) % 150);
+            let key = |place| Declared {
+                name: format!("k{}", (first + place * step) % 5000).into(),
+                may_write: place < 5,
+                required: None,
+            };
+            let write =
+                move |all: &mut [_]| all[..5].fill(Some(Content::string(vec![round as u8])));
+            client.transact_declared(world.deadline(), (0..32).map(key).collect(), write)
+        };
+        (0..6).map(wave).collect()
+    });
+    assert!(waits.last() <= Some(&12), "{:?}", &waits[waits.len() - 10..]);
 }

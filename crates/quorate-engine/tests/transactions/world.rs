@@ -332,6 +332,30 @@ impl World {
         }
     }
 
+    /// Has `begin` start calls in each of so many `rounds`, and gives in order how many rounds each took. One that
+    /// failed comes last, as `u64::MAX`.
+    pub fn load<T>(
+        &mut self,
+        rounds: u64,
+        mut begin: impl FnMut(&mut Self, u64) -> Vec<Spawned<T>>,
+    ) -> Vec<u64> {
+        let (mut calls, mut waits) = (Vec::new(), Vec::new());
+        for round in 0.. {
+            if round < rounds {
+                calls.extend(begin(self, round).into_iter().map(|call| (round, call)));
+            } else if calls.is_empty() {
+                break;
+            }
+            self.round();
+            calls.retain_mut(|(began, call)| {
+                let wait = |ended: Result<_, _>| ended.map_or(u64::MAX, |_| round + 1 - *began);
+                call.now_or_never().map(|ended| waits.push(wait(ended))).is_none()
+            });
+        }
+        waits.sort_unstable();
+        waits
+    }
+
     pub fn pass(&mut self, time: Micros) {
         (0..time / self.round_trip).for_each(|_| self.round());
     }

@@ -7,6 +7,7 @@ mod gather;
 mod keys;
 mod members;
 mod regain;
+mod waits;
 
 use std::cell::Ref;
 use std::pin::pin;
@@ -41,12 +42,12 @@ enum Halt {
     Blocked,
     /// A caller has given up a transaction whose writes it holds.
     GivenUp,
-    /// This key failed validation.
+    /// This key has failed validation, or would.
     Disturbed(Id),
     /// It was too slow for another client, or for its own limit.
     Aborted,
-    /// A key's deadline is in doubt.
-    Expiring,
+    /// A key's deadline is in doubt until about this time.
+    Expiring(Micros),
     /// A value that it took for live may have expired before it was locked.
     Overdue,
     /// This group does not answer.
@@ -68,6 +69,12 @@ impl From<Error> for Halt {
 }
 
 impl Halt {
+    /// Has the next attempts lock a key that they only read.
+    fn must_lock(handle: &Handle, key: Id) -> Self {
+        handle.with(|it| it.scheduler.note_contention([key], handle.now().steady));
+        Self::Disturbed(key)
+    }
+
     fn blaming(key: Id) -> impl Fn(Error) -> Self {
         move |error| match error.into() {
             Self::Failed(error) => Self::KeyFailed(key, error),

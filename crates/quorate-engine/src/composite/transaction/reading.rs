@@ -510,10 +510,31 @@ pub(super) async fn check_all(
 
 /// A linearizable read of the key with this id and name.
 pub(super) async fn get(handle: &Handle, key: Id, name: &[u8]) -> Result<Seen, Error> {
+    Ok(get_if(handle, (key, name), |_| true).await?.expect("it goes on in any case"))
+}
+
+/// The same, but it gives nothing if the value is due, since to delete that takes several rounds.
+pub(super) async fn get_unless_due(
+    handle: &Handle,
+    key: (Id, &[u8]),
+) -> Result<Option<Seen>, Error> {
+    let is_due = |it: &Success| {
+        it.found.iter().zip(it.source).any(|(found, it)| Unlocked::of(found, it.origin).is_some())
+    };
+    get_if(handle, key, |first| !is_due(first)).await
+}
+
+/// A get that ends after its first read, if that is not the answer, unless it `goes_on`.
+async fn get_if(
+    handle: &Handle,
+    (key, name): (Id, &[u8]),
+    goes_on: impl FnOnce(&Success) -> bool,
+) -> Result<Option<Seen>, Error> {
     let first = start_read(handle, (key, Role::Caller)).await?;
     let rest = match Stored::seen_at_once(key, first) {
-        Ok(found) => return of_name(name, found),
+        Ok(found) => return of_name(name, found).map(Some),
+        Err(first) if !goes_on(&first) => return Ok(None),
         Err(first) => Box::pin(read_through(handle, key, *first)),
     };
-    of_name(name, rest.await?)
+    of_name(name, rest.await?).map(Some)
 }

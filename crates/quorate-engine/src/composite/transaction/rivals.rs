@@ -61,6 +61,10 @@ impl Rivals {
         self.met.get(key).is_some_and(|it| it.last >= since)
     }
 
+    pub(super) fn are_remembered(&self, key: &Id, now: Micros) -> bool {
+        self.has_met(key, now.saturating_sub(REMEMBERED))
+    }
+
     pub(super) fn are_expected(&self, key: &Id, now: Micros) -> bool {
         self.met.get(key).is_some_and(|it| now < it.expected_until)
     }

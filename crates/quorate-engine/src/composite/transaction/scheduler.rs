@@ -118,7 +118,7 @@ pub(super) struct Seniority {
     pub(super) failures: u32,
     pub(super) aborts: u32,
     pub(super) overdue: u32,
-    /// How many attempts have gone on without it, since a rival had one of its keys.
+    /// How many attempts have gone on without it, since a rival had one of its keys, or one was expiring.
     pub(super) yields: u32,
     /// Whether its function has been too slow for an attempt.
     pub(super) is_slow: bool,
@@ -237,10 +237,16 @@ impl Scheduler {
     }
 
     /// Has a member lock the contended keys that it reads, or all if they are too many for an intent to list.
-    fn lock_reads(&self, member: &mut Member, now: Micros) {
-        let are_many = member.claims.iter().filter(|claim| !claim.locks).count() > MAX_UNLOCKED;
+    /// So does a wave that meets another of this client, since merged waves can't fail each other's validations.
+    fn lock_reads(&self, member: &mut Member, now: Micros, is_claimed: impl Fn(&Id) -> bool) {
+        let reads = member.claims.iter().filter(|claim| !claim.locks).count();
+        let is_busy = |it: &Claim| {
+            !self.is_free(it.id) || is_claimed(&it.id) || self.is_contended(&it.id, now)
+        };
+        let locks_all = reads > MAX_UNLOCKED
+            || reads > 0 && member.terms.is_divisible && member.claims.iter().any(is_busy);
         for claim in member.claims.iter_mut().filter(|claim| !claim.locks) {
-            claim.locks = are_many || self.is_contended(&claim.id, now);
+            claim.locks = locks_all || self.is_contended(&claim.id, now);
         }
     }
 
@@ -293,7 +299,7 @@ impl Scheduler {
         let mut is_shared =
             Table::<Id, bool>::with_capacity_and_hasher(keys, self.taken.hasher().clone());
         for member in &mut arrivals {
-            self.lock_reads(member, now);
+            self.lock_reads(member, now, |id| is_shared.contains_key(id));
             member
                 .locked()
                 .for_each(|id| _ = is_shared.entry(id).and_modify(|it| *it = true).or_default());
@@ -334,7 +340,7 @@ impl Scheduler {
         let mut locked = Table::<Id, usize>::with_hasher(self.taken.hasher().clone());
         self.wanted.clear();
         for mut member in std::mem::take(&mut self.waiting) {
-            self.lock_reads(&mut member, now);
+            self.lock_reads(&mut member, now, |id| locked.contains_key(id));
             let fits = members.first().is_none_or(|first| {
                 locked.len() + member.claims.len() <= MAX_MERGED_KEYS
                     && first.cohort == member.cohort

@@ -175,9 +175,17 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
         *passes < PASSES.0 || are_many && *passes < PASSES.1 && handle.now().steady < until
     };
     for _ in (0..).take_while(may_go_on) {
+        let asked = handle.now().steady;
         let found = pass(handle, keys, (snapshot.last(), &mut marks)).await?;
         if let Some(found) = snapshot.add(&outset, found) {
             return Ok(found.into_iter().map(Shown::from).collect());
+        }
+        // Values that expire during the next pass would spoil that too.
+        let end = handle.now().wall + (handle.now().steady - asked);
+        let is_due =
+            |it: &&seen::Seen| it.is_live && it.version.deadline().is_some_and(|it| it < end);
+        if may_give_up && snapshot.last().iter().filter(is_due).nth(1).is_some() {
+            return Err(Cause::Locked.into());
         }
     }
     if may_give_up {

@@ -213,6 +213,12 @@ impl Registers {
         self.keys.remove(&id);
     }
 
+    /// Has a key's turn lapse.
+    #[allow(dead_code, reason = "the tests of transactions use it")]
+    pub fn end_turn(&mut self, id: Id) {
+        self.key(id).turn_until = 0;
+    }
+
     /// Gives a key a record as an earlier release has left it.
     pub fn plant(&mut self, id: Id, ballot: Ballot, plaintext: Bytes) {
         self.key(id).top =

@@ -48,7 +48,11 @@ impl Owner {
         let mut result = Err(Halt::Aborted);
         if !matches!(attempt.step(), AttemptStep::Answer(_)) {
             self.turns.keys_mut().attempt = Some(attempt);
-            result = self.unless_stalled(self.turns.lock()).await;
+            let locked = self.unless_stalled(self.turns.lock());
+            result = match select(pin!(locked), pin!(self.standoff())).await {
+                Either::Left((locked, _)) => locked,
+                Either::Right((halt, _)) => Err(halt),
+            };
             attempt = self.turns.keys_mut().attempt.take().expect("it was locking");
         }
         let attempt = &mut attempt;
@@ -152,8 +156,12 @@ impl Owner {
         let has_failed = self.most(|it| it.failures) > 0;
         let merged = members.filter(|it| it.terms.is_divisible && !has_failed);
         let claimed = merged.flat_map(|member| &member.claims).map(|claim| &keys[&claim.id]);
-        let idle =
-            Vec::from_iter(claimed.filter(|key| key.is_idle() && key.has_turn() == Some(true)));
+        // A value that expired before its validation would fail that.
+        let awaited = self.deadlines.awaited.map(|it| it.0);
+        let validated = self.deadlines.cutoff.max(awaited).unwrap_or(0) + 3 * self.round();
+        let lasts = |key: &Key| key.found().version.deadline().is_none_or(|it| it > validated);
+        let may_spare = |key: &&Key| key.is_idle() && key.has_turn() == Some(true) && lasts(key);
+        let idle = Vec::from_iter(claimed.filter(may_spare));
         if idle.len() > MAX_UNLOCKED {
             spared.extend(idle.iter().map(|key| key.id));
             spared.sort_unstable();

@@ -1,15 +1,11 @@
 //! An attempt's first round: it saves its entry, prepares the keys that it may lock, and gets the others.
 
 use std::cell::Cell;
-use std::future::poll_fn;
 use std::pin::pin;
-use std::task::Poll;
 
-use futures_util::FutureExt;
 use futures_util::future::try_join;
 
-use super::found::Found;
-use super::keys::Keeping;
+use super::keys::{Keeping, Key};
 use super::{Halt, Owner};
 use crate::composite::transaction::status::{self, Edit};
 use crate::error::Error;
@@ -21,6 +17,13 @@ use quorate_protocol::time::{Micros, SECOND};
 
 /// The most by which an attempt puts off its limit, and so a sweep's rollback.
 const LONGEST_LEEWAY: Micros = 600 * SECOND;
+
+impl Key {
+    /// Whether it is taken to have a value, which has a deadline.
+    fn is_timed(&self) -> bool {
+        self.found.as_ref().is_some_and(|it| it.is_live && it.version.deadline().is_some())
+    }
+}
 
 impl Owner {
     /// Gives the attempt's id, and the record in which its entry was saved.
@@ -62,36 +65,19 @@ impl Owner {
         Ok(opened)
     }
 
-    /// Waits for its keys to be `found`, all in one round. Once its entry `is_open`, it may go on without some.
-    async fn past_rivals(
-        &self,
-        mut found: impl Future<Output = Result<(), Halt>> + Unpin,
-        is_open: impl Fn() -> bool,
-    ) -> Result<(), Halt> {
-        let mut next_look = None;
-        poll_fn(|context| {
-            let found = found.poll_unpin(context);
-            if found.is_ready() || !self.turns.terms.is_merged || !is_open() {
-                return found;
-            } else if self.go_past_rivals() {
-                return Poll::Ready(Ok(()));
-            }
-            // Word of a rival wakes no task.
-            let time = self.handle.now().steady + 1 + self.handle.with(|it| it.pace.round) / 8;
-            next_look.insert(self.handle.sleep_until(time)).poll_unpin(context).map(Ok)
-        })
-        .await
-    }
-
     /// Present if it must learn its values' sizes from a few. Many small members go at once, as they would by
-    /// themselves.
+    /// themselves, and so do wide ones that are the lesser part.
     fn first_wave(&self) -> Option<usize> {
-        self.members.iter().filter_map(|(it, _)| it.terms.first_wave(it.claims.len())).min()
+        let members = || self.members.iter().map(|(it, _)| (it.terms, it.claims.len()));
+        let wide = || members().filter_map(|(terms, keys)| Some((terms.first_wave(keys)?, keys)));
+        let are_most = || 2 * wide().map(|it| it.1).sum::<usize>() > members().map(|it| it.1).sum();
+        wide().map(|it| it.0).min().filter(|_| are_most())
     }
 
     async fn find_in_waves(&self, (first, count): (usize, usize)) -> Result<(), Halt> {
         let wave = async |places: Vec<usize>| {
-            self.turns.find(places.iter().map(|&place| (place, Keeping::Never))).await?;
+            let found = self.turns.find(places.iter().map(|&place| (place, Keeping::Never)));
+            self.past_rivals(pin!(found), || true).await?;
             let keys = &mut self.turns.keys_mut().all;
             Ok::<_, Halt>(Vec::from_iter(places.iter().map(|&place| keys[place].found.take())))
         };
@@ -101,11 +87,13 @@ impl Owner {
         Ok(())
     }
 
-    /// How far ahead the attempt takes effect. One that has been overtaken by a deadline leaves itself time
-    /// to lock, or a transaction whose many keys keep expiring would starve.
+    /// How far ahead the attempt takes effect. It leaves itself time to lock, and more after each deadline that has
+    /// overtaken it, or a transaction whose many keys keep expiring would starve. One with a single deadline, such as
+    /// a late renewal, first tries to be in time.
     fn lead(&self) -> Micros {
-        let round = self.handle.with(|it| it.pace.round);
-        Micros::from(self.most(|it| it.overdue)).saturating_mul(3 * round).min(self.patience() / 2)
+        let has_several = self.keys().iter().filter(|it| it.is_timed()).nth(1).is_some();
+        let tries = Micros::from(has_several) + Micros::from(self.most(|it| it.overdue));
+        tries.saturating_mul(3 * self.round()).min(self.patience())
     }
 
     /// The latest deadline that counts as passed, by the clocks of this key's group.
@@ -118,31 +106,42 @@ impl Owner {
         Ok(*self.deadlines.cutoff.insert(times.later + self.lead()))
     }
 
-    /// Takes the prepared values that are due for absent. If that is in doubt for only a short time, the
-    /// commit waits it out.
+    /// Takes the prepared values that are due for absent. If one can't be deleted yet, its members wait for that
+    /// alone if they are the lesser part. Otherwise the commit waits, unless the clocks are far apart.
     pub(super) async fn judge_deadlines(&mut self) {
-        let is_timed =
-            |found: &Found| found.prepare.is_some() && found.version.deadline().is_some();
-        let timed = self
-            .keys()
-            .iter()
-            .find_map(|key| key.found.as_ref().filter(|it| is_timed(it)).and(Some(key.id)));
-        let Some(timed) = timed else { return };
+        let Some(timed) = self.keys().iter().find(|it| it.is_timed()).map(|key| key.id) else {
+            return;
+        };
         let cutoff = self.cutoff(timed).await;
-        let earlier = self.deadlines.earlier;
+        let (earlier, mut doubted, mut unlocked) = (self.deadlines.earlier, Vec::new(), Vec::new());
         let longest = earlier + CLOCK_AGREEMENT * 3 / 2 + self.lead();
-        for key in &mut self.turns.keys_mut().all {
-            let id = key.id;
-            let Some(found) = key.found.as_mut().filter(|found| is_timed(found)) else { continue };
-            match (&cutoff, found.version.deletable_from()) {
-                (Err(error), _) => key.fault = Some(Box::new(error.clone().into())),
+        for key in self.turns.keys_mut().all.iter_mut().filter(|key| key.is_timed()) {
+            let found = key.found.as_mut().expect("it has a deadline");
+            match (&cutoff, found.prepare.is_some()) {
+                (Err(error), true) => key.fault = Some(Box::new(error.clone().into())),
+                (Err(_), false) => {}
                 (&Ok(cutoff), _) if found.version.deadline() > Some(cutoff) => {}
-                (_, Some(from)) if from <= longest => {
+                (Ok(_), true) => {
                     found.is_live = false;
-                    let awaited = (from > earlier).then_some((from, id));
-                    self.deadlines.awaited = self.deadlines.awaited.max(awaited);
+                    let from = found.version.deletable_from().filter(|from| *from > earlier);
+                    doubted.extend(from.map(|from| (from, key.id)));
                 }
-                _ => key.fault = Some(Box::new(Halt::Expiring)),
+                (Ok(_), false) => unlocked.push(key.id),
+            }
+        }
+        // A key that is not prepared can't be taken for absent, and would fail the validation.
+        for id in unlocked {
+            self.turns.keys_mut()[&id].fault = Some(Halt::must_lock(&self.handle, id).into());
+        }
+        let ids = Vec::from_iter(doubted.iter().map(|it| it.1));
+        // A member whose many keys keep expiring would otherwise be left out each time.
+        let go_alone = self.lesser_part(&ids) == Some(0);
+        for (from, id) in doubted {
+            if go_alone || from > longest {
+                let halt = Halt::Expiring(self.handle.now().steady + (from - earlier));
+                self.turns.keys_mut()[&id].fault = Some(halt.into());
+            } else {
+                self.deadlines.awaited = self.deadlines.awaited.max(Some((from, id)));
             }
         }
     }

@@ -50,6 +50,8 @@ pub(super) enum Keeping {
 enum Step {
     /// It keeps any turn that it has.
     Idle,
+    /// It is read, and not prepared.
+    Getting,
     Preparing(Keeping),
     /// It waits for the decision of the attempt whose intent it has found.
     Passing {
@@ -105,7 +107,7 @@ impl Key {
 
     /// Whether the attempt has yet to learn what it holds.
     pub(super) fn is_sought(&self) -> bool {
-        !matches!(self.step, Step::Idle) || self.found.is_none() && self.fault.is_none()
+        !matches!(self.step, Step::Idle)
     }
 
     /// Whether it has its turn, if it has been prepared.
@@ -276,7 +278,10 @@ impl Turns {
             round.add();
             match &mut all[place] {
                 key if key.locks => self.prepare(key, keeping),
-                key => reads.push(key.id),
+                key => {
+                    key.step = Step::Getting;
+                    reads.push(key.id);
+                }
             }
         }
         let mut reads = None::<FuturesUnordered<_>>;
@@ -289,6 +294,39 @@ impl Turns {
             self.keys_mut().round.poll(context)
         })
         .await
+    }
+
+    /// Goes to the back of the line at each key that `is_contested`, and comes after one whose turn it awaits. Of attempts
+    /// that wait for each other's turns, at least one does so.
+    pub(super) fn give_way(self: &Rc<Self>, is_contested: impl Fn(&Id) -> bool) {
+        let keys = &mut *self.keys_mut();
+        let is_awaited =
+            |key: &Key| matches!(key.step, Step::Preparing(_)) && is_contested(&key.id);
+        let Some(first) = keys.iter().position(is_awaited) else { return };
+        for place in first..keys.all.len() {
+            let key = &mut keys.all[place];
+            if key.has_turn() == Some(true)
+                && !matches!(key.step, Step::Preparing(_))
+                && is_contested(&key.id)
+            {
+                key.leave(&self.handle);
+                self.seek_again(keys, place);
+            }
+        }
+    }
+
+    /// A key has lost the turn in which it was found.
+    fn seek_again(self: &Rc<Self>, keys: &mut Keys, place: usize) {
+        let key = &mut keys.all[place];
+        match &mut key.step {
+            Step::Idle if keys.is_gathering => {
+                key.is_counted = true;
+                keys.round.add();
+                self.prepare(key, Keeping::Always);
+            }
+            Step::Passing { has_newer_offer, .. } => *has_newer_offer = true,
+            _ => {}
+        }
     }
 
     /// Saves the intents of [the attempt](Keys::attempt), unless a key has changed since it was prepared.
@@ -378,6 +416,15 @@ impl Turns {
                 version,
                 ..self.keys_mut()[&id].found.take().expect("it was offered")
             }),
+            None if self.terms.is_merged => {
+                match reading::get_unless_due(&self.handle, (id, &name)).await.transpose() {
+                    Some(seen) => seen.map(Found::from),
+                    None => {
+                        let fault = Halt::must_lock(&self.handle, id);
+                        return self.keys_mut().give_up(&self.handle, &id, fault);
+                    }
+                }
+            }
             None => reading::get(&self.handle, id, &name).await.map(Found::from),
         };
         let keys = &mut *self.keys_mut();
@@ -495,7 +542,7 @@ impl Column for Turns {
                     Err(halt) => keys.round.finish(Err(halt)),
                 }
             }
-            Step::Idle | Step::Locking => {}
+            Step::Idle | Step::Getting | Step::Locking => {}
         }
         if keys.all[place].writing.is_some() { Decision::Pending } else { Decision::Keep }
     }
@@ -504,16 +551,7 @@ impl Column for Turns {
     fn lose_turn(self: Rc<Self>, id: Id) {
         let keys = &mut *self.keys_mut();
         let place = keys.place(&id);
-        let key = &mut keys.all[place];
-        match &mut key.step {
-            Step::Idle if keys.is_gathering => {
-                key.is_counted = true;
-                keys.round.add();
-                self.prepare(key, Keeping::Always);
-            }
-            Step::Passing { has_newer_offer, .. } => *has_newer_offer = true,
-            _ => {}
-        }
+        self.seek_again(keys, place);
     }
 
     fn end(self: Rc<Self>, id: Id, ended: Ended) {
@@ -524,7 +562,7 @@ impl Column for Turns {
         let ended = ended.map(|it| it.certificate.filter(|_| is_answered)).map_err(Error::from);
         key.end_wait(&self.handle, ended.as_ref().err());
         match (key.step, ended) {
-            (Step::Idle | Step::Passing { .. }, _) => {}
+            (Step::Idle | Step::Getting | Step::Passing { .. }, _) => {}
             (Step::Preparing(keeping), Ok(_)) => self.prepare(key, keeping),
             (Step::Preparing(_), Err(error)) => self.take_in(keys, place, Err(error)),
             // Its turn had lapsed.

@@ -13,12 +13,12 @@ use crate::composite::transaction::{groups, status};
 use crate::error::Error;
 use crate::transactions::id::TransactionId;
 use quorate_protocol::map::GroupId;
+use quorate_protocol::record::Id;
 use quorate_protocol::register;
+use quorate_protocol::time::Micros;
 
 /// After this many failures, a transaction also locks the keys that it only reads.
 const OPTIMISTIC_ATTEMPTS: u32 = 2;
-/// So many attempts may go on without a member whose key a rival has. The next waits for it.
-const MOST_YIELDS: u32 = 4;
 
 impl Owner {
     /// Returns whether any member had a fault.
@@ -77,29 +77,19 @@ impl Owner {
         }
     }
 
-    /// Gives a fault to the keys that the attempt still waits for, if rivals have them all and the members that claim
-    /// them are the lesser part. So a busy key does not wait for the cold key of one of its many members.
-    pub(super) fn go_past_rivals(&self) -> bool {
-        let keys = &mut *self.turns.keys_mut();
-        let blocked = Vec::from_iter(keys.iter().filter(|key| key.is_sought()).map(|key| key.id));
-        // It may be the tidying before its own prepare that has met the rival.
-        let since = self.began.steady.saturating_sub(3 * self.handle.with(|it| it.pace.round));
-        let has_rival = |id| self.handle.with(|it| it.rivals.has_met(id, since));
-        if !blocked.iter().all(has_rival) {
-            return false;
-        }
-        let (mut leaving, mut staying) = (0, 0);
-        for (member, _) in &self.members {
-            match member.claims.iter().any(|claim| blocked.binary_search(&claim.id).is_ok()) {
-                true if member.seniority.yields >= MOST_YIELDS => return false,
-                true => leaving += member.claims.len(),
-                false => staying += member.claims.len(),
+    /// How often any member that claims one of these `keys`, which are in order, has been left out at most. It is absent
+    /// unless those members are the lesser part.
+    pub(super) fn lesser_part(&self, keys: &[Id]) -> Option<u32> {
+        let (mut leaving, mut staying, mut yields) = (0, 0, 0);
+        for (Member { claims, seniority, .. }, _) in &self.members {
+            if claims.iter().any(|claim| keys.binary_search(&claim.id).is_ok()) {
+                leaving += claims.len();
+                yields = seniority.yields.max(yields);
+            } else {
+                staying += claims.len();
             }
         }
-        if leaving <= staying {
-            blocked.iter().for_each(|id| keys.give_up(&self.handle, id, Halt::Blocked));
-        }
-        leaving <= staying
+        (leaving <= staying).then_some(yields)
     }
 
     /// Ends once one of the attempt's groups does not answer and others wait for its other keys, or once
@@ -200,8 +190,10 @@ impl Owner {
                 member.seniority.yields += 1;
                 return self.defer(member, true);
             }
-            // It goes behind the others, since its own key may fail every attempt.
-            Halt::Expiring => return self.defer(member, false),
+            &Halt::Expiring(until) => {
+                member.seniority.yields += 1;
+                return self.handle.spawn(await_expiry(self.handle.clone(), member, until));
+            }
             _ => {
                 let seniority = &mut member.seniority;
                 seniority.failures += 1;
@@ -219,6 +211,15 @@ impl Owner {
             }
         };
         _ = member.caller.send(Err(error));
+    }
+}
+
+/// Keeps a member out of the scheduler `until` its key has expired, so that it holds up nobody at its other keys.
+fn await_expiry(handle: Handle, member: Member, until: Micros) -> impl Future<Output = ()> {
+    member.running_until.take();
+    async move {
+        handle.sleep_until(until.min(member.term.deadline)).await;
+        handle.with(|it| it.scheduler.admit(&handle, member));
     }
 }
 

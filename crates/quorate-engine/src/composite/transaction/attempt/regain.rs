@@ -37,7 +37,7 @@ impl Owner {
             }
         }
         let places = chosen.iter().map(|(id, &keeping)| (self.keys().place(id), keeping));
-        self.unless_stalled(pin!(self.turns.find(places))).await
+        self.unless_stalled(pin!(self.past_rivals(pin!(self.turns.find(places)), || true))).await
     }
 
     /// The prepared keys that have changed since a member's first attempt.

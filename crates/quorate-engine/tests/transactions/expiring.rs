@@ -1,0 +1,62 @@
+//! Attempts whose keys keep expiring take little longer than others. A round takes 40 ms.
+
+use quorate_engine::composite::{Declared, PATIENCE, Spawner};
+use quorate_engine::envelope::Content;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+
+use crate::world::{World, declare};
+
+/// A client whose keys from `k0` on expire `apart`, beginning now.
+fn expiring(keys: u64, apart: Micros) -> (World, Spawner, Vec<Declared>) {
+    let mut world = World::new();
+    world.round_trip = 40 * MILLISECOND;
+    let (client, first) = (world.client(true, PATIENCE), world.time + SECOND);
+    let keys = declare(&Vec::from_iter((0..keys).map(|it| format!("k{it}"))).join(" "));
+    let fill = move |all: &mut [Option<Content>]| {
+        for (content, place) in all.iter_mut().zip(0..) {
+            *content =
+                Some(Content { deadline: Some(first + place * apart), ..Content::string(vec![1]) });
+        }
+    };
+    world.wait(client.transact_declared(world.deadline(), keys.clone(), fill)).unwrap();
+    world.pass(first - world.time);
+    (world, client, keys)
+}
+
+/// Each payment writes its payer's limit, or only reads it. One in twenty finds that about to expire.
+#[test]
+fn a_key_that_expires_holds_up_only_its_own_members() {
+    for may_write in [true, false] {
+        let (mut world, client, limits) = expiring(400, 10 * MILLISECOND);
+        let waits = world.load(50, |world, round| {
+            let pay = |payment| {
+                let limit = match payment {
+                    0 => Some(4 * round + 8),
+                    1 => Some(399 - round),
+                    _ => None,
+                };
+                let mut keys = declare(&format!("shop p{round}/{payment}"));
+                keys.extend(limit.map(|it| Declared { may_write, ..limits[it as usize].clone() }));
+                let add =
+                    move |all: &mut [_]| all[..2].fill(Some(Content::string(vec![round as u8])));
+                client.transact_declared(world.deadline(), keys, add)
+            };
+            (0..20).map(pay).collect()
+        });
+        let (most, last) = (waits[900], waits[999]);
+        assert!(most <= 8 && last < 25, "{may_write}: {most} and {last}");
+    }
+}
+
+/// Its first pass shows that a second would fail, and its first attempt under locks commits.
+#[test]
+fn a_wave_reads_keys_that_keep_expiring_in_two_tries() {
+    let (mut world, client, keys) = expiring(300, 10 * MILLISECOND);
+    let (client, began) = (client.divisible(true), world.time);
+    let names = keys.iter().map(|key| key.name.clone()).collect();
+    assert!(world.wait(client.snapshot(world.deadline(), names)).is_err());
+    let count = |all: &mut [Option<Content>]| all.iter().flatten().count() as u64;
+    let live = world.wait(client.transact_declared(world.deadline(), keys, count));
+    let (expired, took) = (300 - live.unwrap().unwrap().value, world.time - began);
+    assert!(expired * 10 * MILLISECOND <= took && took <= SECOND, "{expired} in {took}");
+}
