@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use quorate_commands::{Action as KeyAction, Cell, Value, convert};
+pub(crate) use quorate_scripts::Reads;
 
 use crate::order::Reach;
 use crate::resp::Reply;
@@ -12,20 +13,6 @@ pub(crate) enum Action {
     Apply(KeyAction),
     /// Reads the value, after making sure that no earlier update can still change it.
     Settle,
-}
-
-/// Which keys' contents a command could show or copy.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Reads {
-    Nothing,
-    NamedKeys,
-    AnyKey,
-}
-
-impl From<bool> for Reads {
-    fn from(reads: bool) -> Self {
-        if reads { Self::NamedKeys } else { Self::Nothing }
-    }
 }
 
 /// The kinds of operation that the store has.

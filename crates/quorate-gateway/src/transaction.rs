@@ -299,8 +299,7 @@ impl Transaction {
     pub(crate) fn reads(&self) -> Reads {
         let reads = self.commands.iter().map(|command| match command {
             Command::Data(_, effect) => effect.reads().into(),
-            Command::Script(eval) if eval.script().keeps_to_keys() => Reads::NamedKeys,
-            Command::Script(_) => Reads::AnyKey,
+            Command::Script(eval) => eval.script().reads(),
             Command::Answered(_) => Reads::Nothing,
         });
         reads.max().unwrap_or(Reads::Nothing)

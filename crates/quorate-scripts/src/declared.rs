@@ -1,24 +1,43 @@
-//! Tells from a script's source that no run of it can read a key outside `KEYS`.
+//! Tells from a script's source which keys a run of it could read.
 
 use quorate_commands::{Keys, find};
 
 use crate::source::tokens;
 
-/// Whether each command is named in its call, and each that reads has the form `redis.call('GET', KEYS[1], ...)`.
-pub(crate) fn reads_only_declared_keys(source: &[u8]) -> bool {
+/// Which keys' contents a script or a command could show or copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reads {
+    /// It only writes.
+    Nothing,
+    /// Those that it is given as keys.
+    NamedKeys,
+    /// Nothing shows that it keeps to those.
+    AnyKey,
+}
+
+impl From<bool> for Reads {
+    fn from(reads: bool) -> Self {
+        if reads { Self::NamedKeys } else { Self::Nothing }
+    }
+}
+
+/// It could read any key, unless each command is named in its call, and each that reads has the form
+/// `redis.call('GET', KEYS[1], ...)`.
+pub(crate) fn reads_of(source: &[u8]) -> Reads {
     let is_code = |token: &&[u8]| !token[0].is_ascii_whitespace() && !token.starts_with(b"--");
     let tokens = Vec::from_iter(tokens(source).filter(is_code));
     let (mut rest, mut reads, mut may_change_keys) = (&tokens[..], false, false);
     loop {
         rest = match rest {
-            [] => return !(reads && may_change_keys),
+            [] if reads && may_change_keys => return Reads::AnyKey,
+            [] => return reads.into(),
             [b"redis" | b"server", b".", b"call" | b"pcall", call @ ..] => {
-                let Some((is_read, rest)) = parse_call(call) else { return false };
+                let Some((is_read, rest)) = parse_call(call) else { return Reads::AnyKey };
                 reads |= is_read;
                 rest
             }
             [b"redis" | b"server", b".", rest @ ..] | [b"#", b"KEYS", rest @ ..] => rest,
-            [b"redis" | b"server" | b"_G", ..] => return false,
+            [b"redis" | b"server" | b"_G", ..] => return Reads::AnyKey,
             [token, rest @ ..] => {
                 may_change_keys |= token == b"KEYS";
                 rest
@@ -70,6 +89,10 @@ fn only_plain_calls_on_declared_keys_pass() {
         "return redis. --[[ a comment ]] call('GET', 'other')",
         "return _G['redis'].call('GET', 'other')",
     ];
-    sure.iter().for_each(|it| assert!(reads_only_declared_keys(it.as_bytes()), "{it}"));
-    unsure.iter().for_each(|it| assert!(!reads_only_declared_keys(it.as_bytes()), "{it}"));
+    let (reading, writing) = sure.split_at(2);
+    for (sources, reads) in
+        [(writing, Reads::Nothing), (reading, Reads::NamedKeys), (&unsure, Reads::AnyKey)]
+    {
+        sources.iter().for_each(|it| assert_eq!(reads_of(it.as_bytes()), reads, "{it}"));
+    }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use mlua::chunk::ChunkMode;
 use mlua::{Lua, LuaOptions, StdLib};
 
-use crate::declared::reads_only_declared_keys;
+use crate::declared::{Reads, reads_of};
 use crate::source::{FEW_JUMPS, prepare};
 
 /// The most bytes of a script. The compiler can't be interrupted, so this bounds its time.
@@ -24,7 +24,7 @@ pub struct Script {
     digest: Digest,
     is_read_only: bool,
     was_slow: bool,
-    keeps_to_keys: bool,
+    reads: Reads,
     /// Only this crate's compiler makes it. The interpreter trusts it.
     pub(crate) bytecode: Vec<u8>,
 }
@@ -53,8 +53,8 @@ impl Script {
             format!("Error compiling script (new function): {cause}")
         })?;
         let (source, digest) = (Bytes::copy_from_slice(source), digest_of(source));
-        let (was_slow, keeps_to_keys) = (jumps > FEW_JUMPS, reads_only_declared_keys(body));
-        Ok(Self { source, digest, is_read_only, was_slow, keeps_to_keys, bytecode })
+        let (was_slow, reads) = (jumps > FEW_JUMPS, reads_of(body));
+        Ok(Self { source, digest, is_read_only, was_slow, reads, bytecode })
     }
 
     /// Whether to compile `source` could take far longer than to read it.
@@ -83,9 +83,9 @@ impl Script {
         self.is_read_only
     }
 
-    /// Whether its source shows that it reads no key outside `KEYS`. If not, it still may read none.
-    pub fn keeps_to_keys(&self) -> bool {
-        self.keeps_to_keys
+    /// What a run could read, as far as its source shows.
+    pub fn reads(&self) -> Reads {
+        self.reads
     }
 
     /// Roughly the memory that it takes.
