@@ -5,7 +5,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use quorate_engine::composite::{Keep, Seen, Spawned};
+use quorate_engine::composite::{Keep, Locker, Seen, Spawned};
 use quorate_protocol::time::Now;
 
 use crate::pending::Name;
@@ -37,9 +37,10 @@ impl Client {
         &self,
         gets: Vec<(Vec<u8>, Provenance)>,
         keep: Keep,
+        locker: Option<Locker>,
     ) -> Spawned<Vec<Seen>> {
         let deadline = Now::read().steady.saturating_add(self.timeout_micros());
-        self.spawner().snapshot_after(deadline, gets, keep)
+        self.spawner().snapshot_with(deadline, gets, keep, locker)
     }
 }
 

@@ -405,6 +405,7 @@ impl<S: Store> Lanes<S> {
             }
             Call::Snapshot(snapshot) => {
                 snapshot.window = self.window.bytes_and_size();
+                snapshot.order = Some((self.judge(due), received));
                 size.values = size.values.min(snapshot.first_gets());
             }
             _ => {}

@@ -27,7 +27,7 @@ pub use self::executor::{Budget, Executor, Jobs, Namer, Setup, Spawned, Spawner}
 pub use self::position::ScanPosition;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
 pub use self::transaction::{
-    Commitment, Committed, Declared, DeclaredFn, Keep, Kept, MAX_TRANSACTION_BYTES,
+    Commitment, Committed, Declared, DeclaredFn, Keep, Kept, Locker, MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_KEYS, Note, PATIENCE, Provenance, Seen, Transaction, Tries, on_copies,
 };
 pub use self::update::update;

@@ -24,6 +24,7 @@ use crate::guest::Proposal;
 use crate::judge::{Caller, Judge};
 use crate::order::Cutoffs;
 use crate::outcome::{Failure, NO_ROOM, OVERDUE, Outcome, size};
+use crate::snapshot::AtHome;
 use crate::store::Operation;
 use crate::transact::{self};
 
@@ -76,9 +77,12 @@ struct Trip {
 impl Errand {
     /// Sends it at once if it has a home. The future gives it back if it must run here after all.
     pub(super) fn send(
-        self,
+        mut self,
         homes: &Arc<Homes>,
     ) -> Result<BoxFuture<'static, Result<Found, Self>>, Self> {
+        if let Operation::Call(Call::Snapshot(snapshot), room) = &mut self.operation {
+            snapshot.at_home = Some(at_home(homes.clone(), room.another(), self.deadline));
+        }
         self.dispatch(homes, true)
     }
 
@@ -297,6 +301,20 @@ impl Errand {
             _ => Failure::unknown(HOME_LOST),
         }
     }
+}
+
+/// A snapshot's way to the home of the keys that it must lock.
+fn at_home(homes: Arc<Homes>, room: Reservation, deadline: Instant) -> AtHome {
+    Arc::new(move |transaction, bytes| {
+        let operation = Operation::Call(Call::Transact(transaction.into()), room.another());
+        let (errand, homes) = (Errand { key: Bytes::new(), operation, deadline }, homes.clone());
+        Box::pin(async move {
+            let route = (bytes <= MAX_FORWARDED).then(|| errand.route(&homes))??;
+            let latest = transact::latest(deadline);
+            let trip = errand.set_out(&homes, route, latest)?;
+            errand.follow(homes, trip, latest).await.ok()
+        })
+    })
 }
 
 /// It first asks the key's next home, since all origins would otherwise take turns on one record.

@@ -49,7 +49,7 @@ pub(super) use self::renewal::renew;
 use self::rivals::Rivals;
 use self::scheduler::{Claim, Scheduler};
 use self::sharing::Waiters;
-pub use self::snapshot::{Keep, Provenance, Seen};
+pub use self::snapshot::{Keep, Locker, Provenance, Seen};
 use self::status::Statuses;
 pub(super) use self::waiting::version_under;
 use self::waiting::{Pace, Waits};
@@ -262,8 +262,19 @@ impl Spawner {
         gets: Vec<(Vec<u8>, Provenance)>,
         keep: Keep,
     ) -> Spawned<Vec<Seen>> {
+        self.snapshot_with(deadline, gets, keep, None)
+    }
+
+    /// The same, which leaves it to a `locker` to read the keys that keep changing.
+    pub fn snapshot_with(
+        &self,
+        deadline: Micros,
+        gets: Vec<(Vec<u8>, Provenance)>,
+        keep: Keep,
+        locker: Option<Locker>,
+    ) -> Spawned<Vec<Seen>> {
         self.run((deadline, Error::NotApplied), async move |handle| {
-            snapshot::after_gets(&handle, gets, keep).await
+            snapshot::after_gets(&handle, gets, (keep, locker)).await
         })
     }
 

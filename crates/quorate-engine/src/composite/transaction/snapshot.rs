@@ -12,6 +12,7 @@ use std::task::{Context, Poll};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::TryFutureExt;
+use futures_util::future::BoxFuture;
 
 use super::reading::Marked;
 use super::scheduler::{self, Claim, Shown};
@@ -83,6 +84,13 @@ pub enum Keep {
     /// No byte. It reads [`MAX_BYTES`] at once, by the sizes that the first gets found.
     Presence,
 }
+
+/// Has another client read the keys of these names under locks, where their writes are merged. It is also told how many
+/// bytes they held at first. The read must begin after the call. It gives `None` if this client must lock them.
+pub type Locker =
+    Box<dyn Fn(&[&[u8]], usize) -> BoxFuture<'static, Result<Option<Contents>, Error>> + Send>;
+
+type Contents = Vec<Option<Content<Bytes>>>;
 
 /// A key's id and name.
 type Key<'a> = (Id, &'a [u8]);
@@ -194,22 +202,24 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
         return Err(Cause::Locked.into());
     }
     let seen = snapshot.into_last().into_iter().map(Shown::from).collect();
-    Box::pin(Passes { handle, keys, keep: Keep::Value, sizes: Vec::new(), seen }.finish()).await
+    let passes = Passes { handle, keys, keep: Keep::Value, locker: None, sizes: Vec::new(), seen };
+    Box::pin(passes.finish()).await
 }
 
 /// A snapshot whose first pass has been made, by gets that have all ended.
 pub(super) async fn after_gets(
     handle: &Handle,
     gets: Vec<(Vec<u8>, Provenance)>,
-    keep: Keep,
+    (keep, locker): (Keep, Option<Locker>),
 ) -> Result<Vec<Seen>, Error> {
     let first = |(name, it): (_, Provenance)| {
         let version = Version::missing(Default::default());
         (name, it.bytes_read(), Shown { version, public: it.version })
     };
     let (names, sizes, seen): (Vec<_>, _, _) = gets.into_iter().map(first).collect();
-    let seen =
-        Passes { handle, keys: &keys_of(handle, &names), keep, sizes, seen }.finish().await?;
+    let seen = Passes { handle, keys: &keys_of(handle, &names), keep, locker, sizes, seen }
+        .finish()
+        .await?;
     Ok(seen.into_iter().map(Seen::from).collect())
 }
 
@@ -218,7 +228,8 @@ struct Passes<'a> {
     handle: &'a Handle,
     keys: &'a [Key<'a>],
     keep: Keep,
-    /// Needed for [`Keep::Presence`].
+    locker: Option<Locker>,
+    /// Needed for [`Keep::Presence`], and for a `locker`.
     sizes: Vec<usize>,
     /// Each key's last read.
     seen: Vec<Shown>,
@@ -243,7 +254,7 @@ impl Passes<'_> {
                 // Its caller can read fewer keys at once, or lock them where their writes are merged.
                 return Err(Cause::Locked.into());
             } else if pass >= OPTIMISTIC_PASSES && self.may_lock(keys) {
-                let locked = read_locked(self.handle, &self.named(keys)).await?;
+                let locked = self.read_locked(keys).await?;
                 self.replace(keys, locked);
                 break;
             }
@@ -258,6 +269,23 @@ impl Passes<'_> {
             }
         }
         Ok(())
+    }
+
+    async fn read_locked(&self, keys: &[usize]) -> Result<Vec<Shown>, Error> {
+        let named = self.named(keys);
+        if let Some(locker) = &self.locker
+            && let names = Vec::from_iter(named.iter().map(|key| key.1))
+            && let Some(found) =
+                locker(&names, keys.iter().map(|&key| self.sizes[key]).sum()).await?
+        {
+            // With no version, each counts as changed if it is read again.
+            let show = |content| Shown {
+                version: Version { content, ..Version::missing(Default::default()) },
+                public: None,
+            };
+            return Ok(found.into_iter().map(show).collect());
+        }
+        read_locked(self.handle, &named).await
     }
 
     fn named(&self, keys: &[usize]) -> Vec<Key<'_>> {
