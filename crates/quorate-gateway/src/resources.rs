@@ -38,12 +38,6 @@ impl Resources {
         clients.at(clients.place(key, false)).with_timeout(deadline - Instant::now()).uncertified()
     }
 
-    /// The one that has the other updates of `key`.
-    pub(crate) fn writer_until(&self, key: &[u8], deadline: Instant) -> Client {
-        let clients = self.clients.borrow();
-        clients.at(clients.place(key, true)).with_timeout(deadline - Instant::now())
-    }
-
     pub(crate) fn client_until(&self, deadline: Instant) -> Client {
         self.clients.borrow().all[0].with_timeout(deadline - Instant::now()).uncertified()
     }

@@ -14,7 +14,7 @@ use crate::action::Method;
 use crate::batch::Batch;
 use crate::budget::Reservation;
 use crate::call::Call;
-use crate::clients::Current;
+use crate::clients::{Clients, Current};
 use crate::found::{Done, Ended, Found};
 use crate::hub::Port;
 use crate::reading::Reading;
@@ -87,11 +87,21 @@ pub(crate) struct ClientQueues {
     calls: FuturesUnordered<BoxFuture<'static, (u64, Found)>>,
 }
 
-impl Queue for ClientQueues {
-    fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
+impl ClientQueues {
+    pub(crate) fn clients(&self) -> &Clients {
+        self.port.clients()
+    }
+
+    /// Gives an operation on one key to the client at `place`.
+    pub(crate) fn push_to(
+        &mut self,
+        (place, tag): (usize, u64),
+        key: &Bytes,
+        operation: Operation,
+        deadline: Instant,
+    ) {
         crate::naps::note_operation();
-        let is_write = operation.method() != Method::Get;
-        let (place, by) = (self.port.clients().place(key, is_write), deadline.into());
+        let by = deadline.into();
         let own = || self.port.clients().at(place).with_timeout(deadline - Instant::now());
         let write = |port: &mut Port, kind, batch: Arc<Batch>| {
             port.push((place, true), tag, |queue, tag| match batch.needs_time() {
@@ -133,6 +143,13 @@ impl Queue for ClientQueues {
             Operation::Call(call, room) => call.run(self.current.clone(), deadline, room).boxed(),
         };
         self.calls.push(call.map(move |found| (tag, found)).boxed());
+    }
+}
+
+impl Queue for ClientQueues {
+    fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
+        let place = self.clients().place(key, operation.method() != Method::Get);
+        self.push_to((place, tag), key, operation, deadline);
     }
 
     fn poll(&mut self, waker: &Waker, ended: &mut Ended) {

@@ -14,7 +14,8 @@ use quorate_engine::composite::Effect;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::homes::{Kind, Leader, Route};
+use super::homes::{Route, Target};
+use super::hot::Kind;
 use super::link::{Place, Sent};
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::budget::Reservation;
@@ -67,8 +68,7 @@ pub(super) struct Errand {
 
 /// An errand's stay at one home.
 struct Trip {
-    /// The key by which it was routed.
-    key: Leader,
+    target: Target,
     caller: Caller,
     sent: Sent,
     _place: Option<Place>,
@@ -181,10 +181,7 @@ impl Errand {
             Operation::Call(Call::Transact(it), _)
                 if it.payload() <= MAX_FORWARDED && (it.may_write() || it.locks()) =>
             {
-                homes.route(
-                    it.keys(),
-                    if it.may_update() { Kind::Update } else { Kind::Transaction },
-                )
+                homes.route(it.keys(), Kind::of(it))
             }
             _ => None,
         }
@@ -193,7 +190,7 @@ impl Errand {
     fn set_out(
         &self,
         homes: &Homes,
-        Route { key, hot, link, place }: Route,
+        Route { target, hot, link, place }: Route,
         latest: Instant,
     ) -> Option<Trip> {
         let (work, judge, room) = match &self.operation {
@@ -214,7 +211,12 @@ impl Errand {
         let job = Job::Write { hot: hot.filter(|_| !is_read), caller: caller.describe(), work };
         let assent = Assent { caller: caller.clone(), latest, room, given: None };
         homes.sent.inc();
-        Some(Trip { key, caller, sent: link.run(job, self.deadline, Some(assent)), _place: place })
+        Some(Trip {
+            target,
+            caller,
+            sent: link.run(job, self.deadline, Some(assent)),
+            _place: place,
+        })
     }
 
     async fn follow(
@@ -225,7 +227,7 @@ impl Errand {
     ) -> Result<Found, Self> {
         let (timeout, overdue) = (homes.settings.timeout, Failure::not_applied(OVERDUE));
         loop {
-            let Trip { key, caller, sent, _place } = trip;
+            let Trip { target, caller, sent, _place } = trip;
             let link = sent.link.clone();
             let (finish, assent) = sent.finish(timeout_at(latest, caller.has_left())).await;
             if matches!(finish, Finish::Failed(_) | Finish::Unknown) {
@@ -253,7 +255,7 @@ impl Errand {
                     return if has_time() { Err(self) } else { Ok(Err(overdue)) };
                 }
                 (Finish::Unknown, Some((effect, replies))) => {
-                    let resolving = resolve(&homes, key, &effect);
+                    let resolving = resolve(&homes, target, &effect);
                     match caller.wait_for(resolving, (!self.must_resolve()).then_some(latest)).await
                     {
                         Some(true) => return Ok(self.succeed(replies, assent.room)),
@@ -318,8 +320,8 @@ fn at_home(homes: Arc<Homes>, room: Reservation, deadline: Instant) -> AtHome {
 }
 
 /// It first asks the key's next home, since all origins would otherwise take turns on one record.
-async fn resolve(homes: &Homes, key: Leader, effect: &Effect) -> Option<bool> {
-    if let Some(link) = homes.home_of(key) {
+async fn resolve(homes: &Homes, target: Target, effect: &Effect) -> Option<bool> {
+    if let Some(link) = homes.home_of(target) {
         let deadline = Instant::now() + homes.settings.timeout / 3;
         let sent = link.run(Job::Resolve(effect.clone()), deadline, None);
         match sent.finish(sleep_until(deadline)).await {

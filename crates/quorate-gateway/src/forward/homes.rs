@@ -1,8 +1,9 @@
 //! Chooses each hot key's home. Gateways that choose differently lose only speed.
 //!
 //! The roster's first gateway is the home of all transactions, since those of two homes would wait for each other
-//! wherever they have a key in common. The keys that only updates use are dealt to the others, by their groups of
-//! servers. The next gateways take the keys that a home does not [share](super::share), or all while it does not answer.
+//! wherever they have a key in common. It also takes the updates of the keys that it [ties](super::hot). The other keys
+//! are dealt to the other gateways, by their groups of servers. The next gateways take the followers that a home does not
+//! [share](super::share), or everything while it does not answer.
 //! A gateway that has met no rival reads no roster, and dials nobody.
 
 use std::collections::BTreeMap;
@@ -24,13 +25,13 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::hot::HotKeys;
+use super::hot::{HotKeys, Kind};
 use super::link::{Link, Peer, Place};
 use super::patience::Patience;
 use super::resolver::Resolver;
 use super::share::{Share, Sharer};
-use super::uses::{self, Uses};
 use super::{Settings, roster};
+use crate::clients::Clients;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// An update takes a round for each rival, and about two at a home. So with fewer gateways than this it
@@ -43,27 +44,14 @@ const FOLLOWED: u32 = 8;
 const BATCH: usize = 256;
 /// All gateways together send a home no more followers than this at a time.
 const FOLLOWERS: usize = 2048;
-/// A transaction of more keys than this counts as having a hot one. Large ones meet each other at other keys each
-/// time, so the keys that are known to be hot don't foretell it.
+/// A transaction of more keys than this is *large*. Those are counted apart, and count as hot where others would follow.
+/// They meet each other at other keys each time, so the keys that are known to be hot don't foretell it.
 const LARGE: usize = 64;
-
-/// While so many of a gateway's last 64 transactions crossed, a busy home keeps its keys. Two homes would only take
-/// turns at them.
-const CROSSED: u32 = 8;
-/// A transaction *crosses* if a key that has lately been used so often last went by another leader, and so perhaps to
-/// another home. So does a [large](LARGE) one that has any hot key, since its keys are few enough to recur.
-const OFTEN: u16 = 8;
-/// For how long it then does.
-const TIED_FOR: Duration = Duration::from_secs(5);
+/// The [`State::recent`] of a gateway that has just met a rival. A large transaction that waited at its origin first
+/// would hold up the home's.
+const AT_FIRST: [u64; 2] = [0, u64::MAX];
 /// The groups are dealt from this place in the roster on.
 const FOR_TRANSACTIONS: usize = 3;
-
-/// What is to be routed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Kind {
-    Update,
-    Transaction,
-}
 
 pub(crate) struct Homes {
     pub(super) settings: Settings,
@@ -81,25 +69,22 @@ pub(crate) struct Homes {
 
 struct State {
     hot: HotKeys,
-    uses: Uses,
     routes: Option<Routes>,
-    /// A bit for each of the last 64 transactions, which is set if that had a hot key.
-    recent: u64,
-    /// The same for those that crossed.
-    crossed: u64,
-    crossed_until: Option<Instant>,
+    /// A bit for each of the last 64 small transactions, which is set if that had a hot key. The same for large ones.
+    recent: [u64; 2],
     sharer: Sharer,
 }
 
-/// The key by which a write finds its home.
+/// Whose home a write goes to.
 #[derive(Clone, Copy)]
-pub(super) struct Leader {
-    pub(super) id: Id,
-    is_transacted: bool,
+pub(super) enum Target {
+    Transactions,
+    /// That of the updates of this key's group.
+    GroupOf(Id),
 }
 
 pub(super) struct Route {
-    pub(super) key: Leader,
+    pub(super) target: Target,
     /// The key that it keeps hot, unless it only follows.
     pub(super) hot: Option<Id>,
     pub(super) link: Arc<Link>,
@@ -134,67 +119,71 @@ impl Routes {
         self.map.layout.groups.range(..self.map.layout.group_of(&key)).count()
     }
 
-    /// The first gateway that takes a group's key, or else the first that takes any. It gives the link to that, unless
-    /// it is this one.
-    fn home(&self, group: Option<usize>, key: Option<Id>, own: Share) -> Option<Arc<Link>> {
-        let (mut order, mut silent, mut first) = (self.order(group), 0_usize, None);
+    /// The first gateway that takes a `follower` by this key, or with none the first that takes any write. It gives
+    /// the link to that, unless it is this one.
+    fn home(&self, target: Target, follower: Option<Id>, own: Share) -> Option<Arc<Link>> {
+        let group = if let Target::GroupOf(key) = target { Some(self.group_of(key)) } else { None };
+        let (mut order, mut silent) = (self.order(group), 0_usize);
         let taker = order.find_map(|place| {
             let (nonce, link) = &self.gateways[place];
             let share = link.as_ref().map_or(Some(own), |link| link.want());
             silent += usize::from(share.is_none());
             let share = share.filter(|it| *it != Share::NONE)?;
-            first.get_or_insert(link);
-            key.is_none_or(|key| share.takes(key, *nonce)).then_some(link)
+            follower.is_none_or(|key| share.takes(key, *nonce)).then_some(link)
         });
         // After many have died, each would otherwise be dialled only once the last had timed out.
         let next = order.take(4 * silent.saturating_sub(1));
         next.filter_map(|place| self.gateways[place].1.as_ref()).for_each(|link| _ = link.want());
-        taker.or(first)?.clone()
+        taker?.clone()
     }
 }
 
 impl State {
     /// It is `None` if the update should run here.
-    fn lead_update(&mut self, id: Id, gateways: usize, now: Instant) -> Option<Leader> {
-        let key = self.hot.get_if_hot(id, now).filter(|key| !key.is_declined)?;
-        let own = (gateways >= CROWD).then_some(Leader { id, is_transacted: false });
-        key.leader.map(|id| Leader { id, is_transacted: true }).or(own)
+    fn aim_update(&self, id: Id, gateways: usize, now: Instant) -> Option<Target> {
+        match self.hot.get_if_hot(id, now).filter(|key| !key.is_declined)?.is_tied(now) {
+            true => Some(Target::Transactions),
+            false => (gateways >= CROWD).then_some(Target::GroupOf(id)),
+        }
     }
 
-    /// Also gives whether it counts as having a hot key. It is `None` if the transaction should run here.
-    fn lead_transaction(&mut self, ids: &[Id], now: Instant) -> Option<(Leader, bool)> {
-        let uses = self.uses.count(ids);
-        let (leader, mut is_hot, mut crosses) = (uses::leader(ids, &uses)?, false, false);
-        for (id, uses) in ids.iter().zip(uses) {
-            let Some(key) = self.hot.get_if_hot(*id, now) else { continue };
-            is_hot = true;
-            crosses |= key.leader.replace(leader).is_some_and(|it| it != leader) && uses >= OFTEN;
-        }
+    /// Gives the key by which it goes, and whether that counts as hot. It is `None` if the transaction should run here.
+    fn lead_transaction(&mut self, ids: &[Id], now: Instant) -> Option<(Id, bool)> {
+        let hot = ids.iter().find(|id| self.hot.get_if_hot(**id, now).is_some());
         let is_large = ids.len() > LARGE;
-        crosses |= is_large && is_hot;
-        self.recent = self.recent << 1 | u64::from(is_hot);
-        self.crossed = self.crossed << 1 | u64::from(crosses);
-        if self.crossed.count_ones() >= CROSSED {
-            self.crossed_until = Some(now + TIED_FOR);
-        }
-        is_hot |= is_large;
-        let goes = is_hot || self.recent.count_ones() >= FOLLOWED;
-        goes.then_some((Leader { id: leader, is_transacted: true }, is_hot))
+        let recent = &mut self.recent[usize::from(is_large)];
+        *recent = *recent << 1 | u64::from(hot.is_some());
+        let leader = hot.or(ids.iter().max().filter(|_| recent.count_ones() >= FOLLOWED))?;
+        Some((*leader, hot.is_some() || is_large))
     }
 
-    fn home_of(&self, leader: Leader, now: Instant) -> Option<Option<Arc<Link>>> {
-        let routes = self.routes.as_ref()?;
-        let group = (!leader.is_transacted).then(|| routes.group_of(leader.id));
-        let may_leave = group.is_some() || Some(now) >= self.crossed_until;
-        Some(routes.home(group, may_leave.then_some(leader.id), self.sharer.share(now)))
+    fn home(&self, target: Target, follower: Option<Id>, now: Instant) -> Option<Arc<Link>> {
+        self.routes.as_ref()?.home(target, follower, self.sharer.share(now))
+    }
+
+    /// Notes that this gateway runs a call as its home. It comes from `user`, where the key `hot` is hot.
+    fn host(&mut self, (ids, kind): (&[Id], Kind), (user, hot): (u64, Option<Id>), now: Instant) {
+        let (routes, own) = (self.routes.as_ref(), self.sharer.share(now));
+        // The home of the transactions ties what it announces, so updates alone must not renew that.
+        let may_announce = |id, routes: &Routes| {
+            let is_home = |target| routes.home(target, None, own).is_none();
+            kind != Kind::Update
+                || !is_home(Target::Transactions)
+                || routes.gateways.len() >= CROWD && is_home(Target::GroupOf(id))
+        };
+        hot.filter(|_| kind != Kind::Read).into_iter().for_each(|id| _ = self.hot.add(id, now));
+        for &id in ids {
+            let may_announce = || routes.is_none_or(|routes| may_announce(id, routes));
+            self.hot.host((id, user), (kind, ids.len() > LARGE), may_announce, now);
+        }
     }
 }
 
 impl Homes {
     pub(crate) fn new(settings: Settings, registry: &mut Registry) -> Arc<Self> {
-        let (hot, uses, routes, recent, crossed, crossed_until) = Default::default();
         let sharer = Sharer::new(settings.tick() * Patience::FOR_HOME.least());
-        let state = State { hot, uses, routes, recent, crossed, crossed_until, sharer }.into();
+        let state =
+            State { hot: HotKeys::default(), routes: None, recent: AT_FIRST, sharer }.into();
         let (others, met_rival, share, resolver, links_up, sent, hosted) = Default::default();
         let homes =
             Self { settings, state, others, met_rival, share, resolver, links_up, sent, hosted };
@@ -228,20 +217,55 @@ impl Homes {
         let (state, now) = (&mut *self.state(), Instant::now());
         let namer = &state.routes.as_ref()?.namer;
         let ids = SmallVec::<[Id; 8]>::from_iter(names.map(|name| namer.id(name)));
-        let (key, is_hot) = match kind {
-            Kind::Update => (state.lead_update(*ids.first()?, gateways, now)?, true),
-            Kind::Transaction => state.lead_transaction(&ids, now)?,
+        let (target, (leader, is_hot)) = match kind {
+            Kind::Update => (state.aim_update(*ids.first()?, gateways, now)?, (ids[0], true)),
+            _ => (Target::Transactions, state.lead_transaction(&ids, now)?),
         };
-        let link = state.home_of(key, now)?;
-        if !is_hot {
-            let place = link.as_ref()?.take_follower((FOLLOWERS / gateways).min(BATCH))?;
-            return Some(Route { key, hot: None, link: link?, place: Some(place) });
-        }
-        let hot = if kind == Kind::Update { ids[0] } else { key.id };
-        if link.is_none() {
-            state.hot.host(hot, self.settings.nonce, now);
-        }
-        Some(Route { key, hot: Some(hot), link: link?, place: None })
+        let hot = is_hot.then_some(leader);
+        let Some(link) = state.home(target, (!is_hot).then_some(leader), now) else {
+            state.host((&ids, kind), (self.settings.nonce, hot), now);
+            return None;
+        };
+        let place = match is_hot {
+            true => None,
+            false => Some(link.take_follower((FOLLOWERS / gateways).min(BATCH))?),
+        };
+        Some(Route { target, hot, link, place })
+    }
+
+    /// Notes that it runs a call on these keys for another gateway, `user`, where the key `hot` is hot.
+    pub(super) fn host<'a>(
+        &self,
+        (names, kind): (impl Iterator<Item = &'a Bytes>, Kind),
+        (user, hot): (u64, Option<Id>),
+    ) {
+        let namer = self.settings.client();
+        let ids = match (kind, hot) {
+            (Kind::Update, Some(id)) => SmallVec::from_slice(&[id]),
+            _ => SmallVec::<[Id; 8]>::from_iter(names.map(|name| namer.id(name))),
+        };
+        self.with_state(|state| {
+            state.sharer.has_followers |= hot.is_none() && kind == Kind::Transaction;
+            state.host((&ids, kind), (user, hot), Instant::now());
+        });
+    }
+
+    /// Takes in the keys that the gateway at the end of a `link` has announced.
+    pub(super) fn take_news(&self, link: &Arc<Link>, keys: &[Id]) {
+        let now = Instant::now();
+        self.with_state(|state| {
+            let home = state.home(Target::Transactions, None, now);
+            let ties = home.is_some_and(|home| Arc::ptr_eq(&home, link));
+            let note = if ties { HotKeys::tie } else { HotKeys::mark };
+            keys.iter().for_each(|id| note(&mut state.hot, *id, now));
+        });
+    }
+
+    /// The place of the client for an update. That of a tied key joins the transactions, which would be its rivals.
+    pub(super) fn place_of_update(&self, clients: &Clients, name: &[u8]) -> usize {
+        let (place, now) = (clients.place(name, true), Instant::now());
+        let is_tied = |id| self.state().hot.get_if_hot(id, now).is_some_and(|key| key.is_tied(now));
+        if place > 0 && is_tied(clients.all[0].id(name)) { 0 } else { place }
     }
 
     /// Notes how long it has taken over another gateway's write of so many `keys`. Large ones wait for each other's
@@ -260,20 +284,24 @@ impl Homes {
 
     /// Whether it has a link to a gateway that is listed before it, and so does the work that only one need do.
     pub(crate) fn has_senior(&self) -> bool {
-        let senior =
-            self.state().routes.as_ref().and_then(|routes| routes.home(None, None, Share::ALL));
+        let home = |routes: &Routes| routes.home(Target::Transactions, None, Share::ALL);
+        let senior = self.state().routes.as_ref().and_then(home);
         senior.is_some_and(|link| link.is_answering())
     }
 
-    /// The link to a key's home, unless that is this gateway.
-    pub(super) fn home_of(&self, key: Leader) -> Option<Arc<Link>> {
-        self.state().home_of(key, Instant::now())?
+    /// The link to a home, unless that is this gateway.
+    pub(super) fn home_of(&self, target: Target) -> Option<Arc<Link>> {
+        self.state().home(target, None, Instant::now())
     }
 
     pub(super) fn with_hot<T>(&self, action: impl FnOnce(&mut HotKeys) -> T) -> T {
-        let hot = &mut self.state().hot;
-        let (was_empty, result) = (hot.is_empty(), action(hot));
-        if was_empty && !hot.is_empty() {
+        self.with_state(|state| action(&mut state.hot))
+    }
+
+    fn with_state<T>(&self, action: impl FnOnce(&mut State) -> T) -> T {
+        let state = &mut *self.state();
+        let (was_empty, result) = (state.hot.is_empty(), action(state));
+        if was_empty && !state.hot.is_empty() {
             self.met_rival.notify_one();
         }
         result
@@ -290,13 +318,15 @@ impl Homes {
             ticks.tick().await;
             let cpu_time = self.settings.client().cpu_time();
             let map = self.settings.clients.borrow().newest_map();
-            let (State { hot, sharer, routes, .. }, now) = (&mut *self.state(), Instant::now());
+            // This dials the home of the transactions, which may have keys to tie.
+            self.home_of(Target::Transactions);
+            let (State { sharer, routes, .. }, now) = (&mut *self.state(), Instant::now());
             // Gateways that went by different maps would contend for the keys that have moved.
             routes.iter_mut().for_each(|routes| routes.map = map.clone());
             self.resolver.review(now);
             sharer.beat(now);
             if sharer.is_review_due(now) {
-                sharer.review(now, cpu_time, hot.busiest());
+                sharer.review(now, cpu_time);
             }
             let share = sharer.share(now);
             self.share.send_if_modified(|told| std::mem::replace(told, share) != share);
@@ -327,7 +357,7 @@ impl Homes {
                 () = roster::attend(&self.settings, address) => {}
             }
             self.others.store(0, Relaxed);
-            self.state().routes = None;
+            self.with_state(|state| (state.routes, state.recent) = (None, AT_FIRST));
         }
     }
 

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Cause, Content, Declared, Error, Kind, Pager, Rewrite, Times};
+use quorate_client::{
+    Annotated, Cause, Client, Content, Declared, Error, Id, Kind, Pager, Rewrite, Times,
+};
 use quorate_commands::Pages;
 use tokio::time::Instant;
 
-use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
+use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks, hot};
 use crate::batch::Batch;
 use crate::budget::Account;
 use crate::call::run_transaction;
@@ -67,9 +69,6 @@ impl Host {
             }
         };
         self.homes.hosted.inc();
-        if let Some(hot) = hot {
-            self.homes.with_hot(|keys| keys.host(hot, self.origin, Instant::now()));
-        }
         let mut held = self.account.reservation();
         if !borsh::object_length(&work).is_ok_and(|bytes| held.grow(OVERHEAD + bytes, true)) {
             return Finish::Failed(Error::from(Cause::Overloaded).into());
@@ -77,7 +76,7 @@ impl Host {
         let guest = Guest::new(number, caller, questions);
         let (keys, began) =
             (if let Work::Transact(it) = &work { it.keys() } else { 1 }, Instant::now());
-        let ended = self.write(work, Judge::Guest(guest.clone()), deadline).await;
+        let ended = self.write((work, hot), Judge::Guest(guest.clone()), deadline).await;
         self.homes.time_write(keys, began.elapsed());
         match ended {
             _ if guest.has_written() => Finish::Committed,
@@ -92,7 +91,7 @@ impl Host {
     /// It gives no reply if the origin must run it.
     async fn write(
         &self,
-        work: Work,
+        (work, hot): (Work, Option<Id>),
         judge: Judge,
         deadline: Instant,
     ) -> Result<Vec<Outcome>, Failure> {
@@ -100,14 +99,16 @@ impl Host {
         let packed = match work {
             Work::Transact(packed) => packed,
             Work::Update { key, items, must_write, reading } => {
+                self.homes.host(([&key].into_iter(), hot::Kind::Update), (self.origin, hot));
                 let batch = Batch::new(items.into(), judge, must_write, reading, room);
                 return match batch.is_for_lists() {
                     true => update_list(key, batch, &self.resources, deadline).await,
-                    false => update(key, batch, &self.resources, deadline).await,
+                    false => update(self.writer_until(&key, deadline), key, batch).await,
                 };
             }
         };
         let Some(transaction) = packed.unpack(&self.scripts, judge) else { return Ok(Vec::new()) };
+        self.homes.host((transaction.keys(), hot::Kind::of(&transaction)), (self.origin, hot));
         let fits = move |bytes| {
             room.clear();
             bytes <= MAX_FORWARDED && room.grow(bytes, true)
@@ -116,6 +117,14 @@ impl Host {
             Done::Reply(reply) => Ok(vec![Ok(reply)]),
             _ => Ok(Vec::new()),
         }
+    }
+
+    /// The client that has the other updates of `key`.
+    fn writer_until(&self, key: &[u8], deadline: Instant) -> Client {
+        let clients = self.resources.clients.borrow().clone();
+        clients
+            .at(self.homes.place_of_update(&clients, key))
+            .with_timeout(deadline - Instant::now())
     }
 }
 
@@ -137,12 +146,7 @@ fn apply(
 }
 
 /// It shares one write with the key's other updates, wherever those come from.
-async fn update(
-    key: Bytes,
-    batch: Batch,
-    resources: &Resources,
-    deadline: Instant,
-) -> Result<Vec<Outcome>, Failure> {
+async fn update(client: Client, key: Bytes, batch: Batch) -> Result<Vec<Outcome>, Failure> {
     let guest = batch.judge.guest().expect("it comes from an origin");
     let kind = if batch.is_blind() { Rewrite::Overwrite(batch.size()) } else { Rewrite::Update };
     let (terms, own) = ((kind, batch.needs_time()), guest.clone());
@@ -152,7 +156,6 @@ async fn update(
         own.end_run(replies);
         is_written
     };
-    let client = resources.writer_until(&key, deadline);
     if client.rewrite_for((&key, guest.clone().consent()), terms, run).await? {
         guest.note_commit();
     }

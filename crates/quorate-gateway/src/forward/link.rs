@@ -20,7 +20,6 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::errand::Assent;
-use super::hot::HotKeys;
 use super::patience::Patience;
 use super::pipe::Pipe;
 use super::share::Share;
@@ -362,11 +361,7 @@ impl Keeper {
                 write_frame(output, &Request::Consent(is_given));
             }
             Response::Finished(number, finish) => link.state().finish(number, finish),
-            Response::Hot(keys) => {
-                let now = Instant::now();
-                let mark = |hot: &mut HotKeys| keys.iter().for_each(|&id| hot.mark(id, now));
-                home.iter().for_each(|(_, homes)| homes.with_hot(mark));
-            }
+            Response::Hot(keys) => home.iter().for_each(|(_, homes)| homes.take_news(link, &keys)),
             Response::Pong => link.state().wants_pong = false,
             Response::Share(share) => link.state().share = share,
         }

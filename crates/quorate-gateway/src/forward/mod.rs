@@ -25,7 +25,6 @@ mod roster;
 mod share;
 #[cfg(test)]
 mod tests;
-mod uses;
 
 use std::io;
 use std::time::Duration;

@@ -141,6 +141,17 @@ pub(crate) struct OriginQueue {
     ended: Vec<(usize, Ending)>,
 }
 
+impl OriginQueue {
+    fn run_here(&mut self, tag: u64, Errand { key, operation, deadline }: Errand) {
+        if matches!(operation, Operation::Update(_) | Operation::Overwrite(_)) {
+            let place = self.homes.place_of_update(self.direct.clients(), &key);
+            self.direct.push_to((place, tag), &key, operation, deadline);
+        } else {
+            self.direct.push(tag, &key, operation, deadline);
+        }
+    }
+}
+
 impl Queue for OriginQueue {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
         if let (Some((routes, _)), Operation::Get) = (&self.routes, &operation)
@@ -156,7 +167,7 @@ impl Queue for OriginQueue {
         } else {
             match (Errand { key: key.clone(), operation, deadline }).send(&self.homes) {
                 Ok(errand) => self.errands.push(errand.map(move |ended| (tag, ended)).boxed()),
-                Err(errand) => self.direct.push(tag, key, errand.operation, deadline),
+                Err(errand) => self.run_here(tag, errand),
             }
         }
     }
@@ -183,7 +194,7 @@ impl Queue for OriginQueue {
         {
             match errand {
                 Ok(found) => ended.push((tag, found)),
-                Err(it) => self.direct.push(tag, &it.key, it.operation, it.deadline),
+                Err(errand) => self.run_here(tag, errand),
             }
         }
         self.direct.poll(waker, ended);

@@ -1,8 +1,8 @@
-//! Which of the hot keys that fall to it a gateway takes as their home. No answer rests on this.
+//! Which of the writes that fall to it a gateway takes as their home. No answer rests on this.
 //!
-//! It tells its origins, and routes its own writes by the same word, so all agree within a round trip. The keys that it
-//! leaves go to the next gateways. It takes none while it stops, or works off what has queued while it was paused, and
-//! fewer while its client's thread is nearly full.
+//! It tells its origins, and routes its own writes by the same word, so all agree within a round trip. What it leaves
+//! goes to the next gateways. It takes nothing while it stops, or works off what has queued while it was paused, and fewer
+//! followers while its client's thread is nearly full. It keeps all hot keys then, since two homes would take turns at them.
 
 use std::time::Duration;
 
@@ -13,20 +13,19 @@ use tokio::time::Instant;
 /// After a pause it rests for as long again and this much more, up to a limit.
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// It leaves keys while its client's thread uses more of a core than this, and takes them back below that. In
+/// It leaves followers while its client's thread uses more of a core than this, and takes them back below that. In
 /// between it leaves them if its writes are slow, since a thread that has to wait for cores never gets so much.
 const BUSY: (f32, f32) = (0.75, 0.5);
-/// The least part that a busy gateway takes, and the least that a review gives back.
-const LEAST_PART: u8 = 16;
+/// The least that a review gives back.
 const REGAINED: u8 = 8;
 /// A review gives back as much as could bring its load to this. Two homes cost far more than one under a light load.
 const AIM: f32 = 0.7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Share {
-    /// Of 255.
+    /// Of 255 followers. With 0 it takes no hot key either.
     pub(super) part: u8,
-    /// The key that it is sent most, which would only fill another gateway.
+    /// The wire has this field, which is no longer used.
     pub(super) kept: Option<Id>,
 }
 
@@ -40,12 +39,12 @@ impl Share {
     pub(super) const ALL: Self = Self { part: u8::MAX, kept: None };
     pub(super) const NONE: Self = Self { part: 0, kept: None };
 
-    /// Each gateway, by its `nonce`, leaves other keys first.
+    /// Each gateway, by its `nonce`, leaves other followers first.
     pub(super) fn takes(&self, key: Id, nonce: u64) -> bool {
         // The first bytes are the slot.
         let bits = u64::from_le_bytes(*key.0.last_chunk().expect("an id has 16 bytes"));
         let lot = (bits ^ nonce).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        lot % u64::from(u8::MAX) < self.part.into() || self.kept == Some(key)
+        lot % u64::from(u8::MAX) < self.part.into()
     }
 }
 
@@ -61,15 +60,15 @@ pub(super) struct Sharer {
     reviewed: Option<(Instant, Duration)>,
     /// How many quick writes it has run for others since then, and how many slow ones.
     writes: [u32; 2],
-    /// Whether the last review found it busy. One alone may have seen a burst.
-    was_busy: bool,
+    /// Whether any of those was a follower.
+    pub(super) has_followers: bool,
 }
 
 impl Sharer {
     pub(super) fn new(longest_gap: Duration) -> Self {
-        let (share, beat, rests_until, is_stopping, reviewed, writes, was_busy) =
+        let (share, beat, rests_until, is_stopping, reviewed, writes, has_followers) =
             Default::default();
-        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, writes, was_busy }
+        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, writes, has_followers }
     }
 
     /// A pause counts before the next beat has shown it, since the commands that have waited come at once.
@@ -99,23 +98,20 @@ impl Sharer {
         self.reviewed.is_none_or(|(at, _)| at + REVIEW_EVERY <= now)
     }
 
-    /// `busiest` is the key that it has lately hosted most, if any.
-    pub(super) fn review(&mut self, now: Instant, cpu_time: Duration, busiest: Option<Id>) {
+    pub(super) fn review(&mut self, now: Instant, cpu_time: Duration) {
         let Some((at, before)) = self.reviewed.replace((now, cpu_time)) else { return };
         let (load, old) =
             (cpu_time.saturating_sub(before).div_duration_f32(now - at), self.share.part);
         let [quick, slow] = std::mem::take(&mut self.writes);
         let is_busy = load > BUSY.0 || load > BUSY.1 && slow > quick;
-        let stays_busy = std::mem::replace(&mut self.was_busy, is_busy) && is_busy;
-        let part = match busiest {
-            Some(_) if stays_busy => (old - old / 4).max(LEAST_PART),
+        self.share.part = match std::mem::take(&mut self.has_followers) {
+            true if is_busy => old.div_ceil(2),
             _ if load < BUSY.1 => {
                 let bearable = if slow > quick { 0.0 } else { f32::from(old) * AIM / load };
                 old.saturating_add(REGAINED).max(bearable as u8)
             }
             _ => old,
         };
-        self.share = Share { part, kept: busiest.filter(|_| part < u8::MAX) };
     }
 }
 
@@ -143,31 +139,32 @@ mod tests {
     }
 
     #[test]
-    fn a_gateway_that_gets_only_part_of_a_core_leaves_keys_if_its_writes_are_slow() {
+    fn a_gateway_that_gets_only_part_of_a_core_leaves_followers_if_its_writes_are_slow() {
         for (percent, is_slow, keeps_all) in
             [(60, false, true), (60, true, false), (30, true, true)]
         {
             let (mut sharer, start) = (Sharer::new(TICK), Instant::now());
             for review in 0..3 {
                 sharer.note_write(is_slow);
+                sharer.has_followers = true;
                 let time = review * REVIEW_EVERY;
-                sharer.review(start + time, time * percent / 100, Some(key(0)));
+                sharer.review(start + time, time * percent / 100);
             }
             assert_eq!(sharer.share(start) == Share::ALL, keeps_all);
         }
     }
 
-    /// The keys would fill two cores, and one of them is a fifth of that.
+    /// The writes would fill two cores, and a fifth of them have hot keys.
     #[test]
-    fn a_busy_gateway_leaves_keys_until_it_has_room_and_later_takes_them_back() {
+    fn a_busy_gateway_leaves_followers_until_it_has_room_and_later_takes_them_back() {
         let (mut sharer, start, mut cpu_time) = (Sharer::new(TICK), Instant::now(), Duration::ZERO);
         let mut review = |number: u32, demand: f32| {
             let (now, share) = (start + number * REVIEW_EVERY, sharer.share(start));
-            assert!(share.takes(key(0), 7));
             let taken = (1..=1000).filter(|it| share.takes(key(*it), 7)).count() as f32 / 1000.0;
             let load = demand * (0.2 + 0.8 * taken);
             cpu_time += REVIEW_EVERY.mul_f32(load.min(1.0));
-            sharer.review(now, cpu_time, Some(key(0)));
+            sharer.has_followers = true;
+            sharer.review(now, cpu_time);
             (load, share)
         };
         let busy = Vec::from_iter((0..20).map(|number| review(number, 2.0)));

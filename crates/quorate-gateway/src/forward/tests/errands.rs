@@ -24,7 +24,8 @@ use crate::budget::{Account, Budget};
 use crate::call::Call;
 use crate::clients::tests::of_silent_groups;
 use crate::forward::errand::Errand;
-use crate::forward::homes::{Kind, Links};
+use crate::forward::homes::Links;
+use crate::forward::hot::Kind;
 use crate::forward::pipe::Pipe;
 use crate::forward::share::Share;
 use crate::forward::{Finish, Homes, Job, PROTOCOL, Request, Response};
@@ -248,14 +249,13 @@ async fn a_home_that_leaves_its_keys_finishes_its_jobs_and_gets_no_more() {
 }
 
 #[tokio::test]
-async fn a_busy_home_gets_its_share_of_the_hot_keys_and_of_their_followers_unless_the_keys_cross() {
+async fn a_busy_home_gets_all_hot_keys_and_only_its_share_of_their_followers() {
     let (mut scene, _kept) = Scene::new().await;
     let ((received, _reply), mut first) = (scene.write(), scene.home().await);
     let (number, _) = first.job().await;
     let route = |names: &[Bytes]| scene.homes.route(names.iter(), Kind::Transaction);
     let busy = route(&["k".into()]).unwrap().link;
-    let kept = Some(scene.homes.settings.client().id("k"));
-    write_frame(&mut first.0.output, &Response::Share(Share { part: 64, kept }));
+    write_frame(&mut first.0.output, &Response::Share(Share { part: 64, kept: None }));
     assert!(first.ask(number, 1, (received, Vec::new()), Reply::OK).await);
 
     let names = Vec::from_iter((0..1000).map(|key| Bytes::from(key.to_string())));
@@ -269,14 +269,12 @@ async fn a_busy_home_gets_its_share_of_the_hot_keys_and_of_their_followers_unles
         let id = scene.homes.settings.client().id(name);
         scene.homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
     }
-    assert!((150..350).contains(&names.chunks(1).filter(stays).count()));
-    (0..8).for_each(|_| names[..100].chunks(1).for_each(|name| drop(route(name))));
-    assert!(names[..100].windows(2).cycle().take(1000).filter(stays).count() > 950);
+    assert!(names.chunks(1).chain(names.windows(2)).all(|it| stays(&it)));
 }
 
 /// Two homes would take turns at their keys, which differ each time.
 #[tokio::test]
-async fn a_busy_home_keeps_large_transactions_only_if_their_keys_recur() {
+async fn a_busy_home_keeps_large_transactions_if_their_keys_recur_and_the_others_go_back() {
     let (mut scene, _kept) = Scene::new().await;
     let ((received, _reply), mut first) = (scene.write(), scene.home().await);
     let (number, _) = first.job().await;
@@ -287,12 +285,34 @@ async fn a_busy_home_keeps_large_transactions_only_if_their_keys_recur() {
 
     let names = Vec::from_iter((0..40_000).map(|key| Bytes::from(key.to_string())));
     let stays = |names: &&[Bytes]| route(names).is_some_and(|it| Arc::ptr_eq(&it.link, &busy));
-    assert!(names[..20_000].chunks(100).filter(stays).count() < 100);
+    let beside_a_merchant = |names| route(&["k".into()]).and(route(names)).is_some();
+    assert!(
+        !Vec::from_iter(names[..20_000].chunks(100).map(beside_a_merchant))[64..].contains(&true)
+    );
     for name in names[20_000..].iter().step_by(400) {
         let id = scene.homes.settings.client().id(name);
         scene.homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
     }
     assert!(names[20_000..].chunks(100).filter(stays).count() > 160);
+}
+
+/// The gateway has run no transaction on the key, and has sent nothing to their home.
+#[tokio::test]
+async fn an_update_goes_to_the_home_of_the_transactions_while_that_announces_its_key() {
+    let (mut scene, _kept) = Scene::new().await;
+    let (homes, address) = (scene.homes.clone(), ([127, 0, 0, 1], 1).into());
+    let goes = || homes.route([&Bytes::from("k")].into_iter(), Kind::Update).is_some();
+    // The first tick is due at once, and the second is not.
+    _ = timeout(homes.settings.tick() / 2, homes.clone().keep_up(address)).await;
+    let mut home = scene.home().await;
+    assert!(!goes(), "an update takes its turn among so few gateways");
+
+    write_frame(&mut home.0.output, &Response::Hot(vec![homes.settings.client().id("k")]));
+    assert!(!home.ask(0, 1, (Received::default(), Vec::new()), Reply::OK).await);
+    assert!(goes());
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(9)).await;
+    assert!(!goes());
 }
 
 #[tokio::test]
@@ -375,7 +395,7 @@ async fn cold_transactions_follow_only_while_many_are_hot() {
         scene.homes.route([&Bytes::from(name)].into_iter(), kind).is_some()
     };
     assert!(!goes("k", false), "an update takes its turn among so few gateways");
-    assert!(goes("k", true) && goes("k", false) && !goes("cold", true));
+    assert!(goes("k", true) && !goes("cold", true));
     assert!((0..8).all(|_| goes("k", true)) && goes("cold", true) && !goes("cold", false));
     assert!(!(0..64).all(|_| goes("cold", true)));
 }
@@ -412,8 +432,20 @@ async fn transactions_share_one_home_and_take_the_updates_of_their_keys_along() 
         Vec::from_iter(BTreeSet::from_iter(names.iter().map(home)))
     };
     assert!(matches!(homes_of(Kind::Update)[..], [Some(_), Some(_)]));
-    assert!(homes.route(names.iter(), Kind::Transaction).is_none());
+    assert!((0..8).all(|_| homes.route(names.iter(), Kind::Transaction).is_none()));
     assert_eq!([Kind::Update, Kind::Transaction].map(homes_of), [[None], [None]]);
+
+    // Updates alone don't keep them there.
+    tokio::time::pause();
+    for _ in 0..8 {
+        tokio::time::advance(Duration::from_secs(1)).await;
+        for (name, user) in names.iter().flat_map(|it| [(it, 1), (it, 2)]) {
+            let hot = Some(homes.settings.client().id(name));
+            homes.host(([name].into_iter(), Kind::Update), (user, hot));
+        }
+    }
+    assert!(matches!(homes_of(Kind::Update)[..], [Some(_), Some(_)]));
+    assert_eq!(homes.with_hot(|hot| hot.news(&mut names.len().clone())), []);
 }
 
 /// The roster can't be read, so the routes are never drawn again.

@@ -314,17 +314,72 @@ fn pipelined_reads_of_keys_that_keep_changing_go_to_their_home_or_one_by_one() {
     };
     let both = "MULTI\nINCR x\nINCR y\nEXEC\n";
     for (request, lines) in [(both, 6), ("INCR u\n", 1), ("INCR v\n", 1), ("INCR w\n", 1)] {
-        let mut stream = Peer::connect(writers[0].address).0;
-        // It ends with its gateway.
-        thread::spawn(move || {
-            while stream.get_mut().write_all(request.as_bytes()).is_ok() {
-                (&mut stream).lines().take(lines).for_each(drop);
-            }
-        });
+        repeat(&writers[0], request, lines);
     }
     eventually("reads go to the home", || {
         writers[1..].iter().for_each(read);
         writers[1..].iter().any(|gateway| gateway.metric("sent_home_total") > 0)
     });
     (0..10).for_each(|_| read(&reader));
+}
+
+/// Sends a request again and again, until its gateway ends. Its replies have so many `lines`.
+fn repeat(gateway: &Gateway, request: &'static str, lines: usize) {
+    let mut stream = Peer::connect(gateway.address).0;
+    thread::spawn(move || {
+        while stream.get_mut().write_all(request.as_bytes()).is_ok() {
+            (&mut stream).lines().take(lines).for_each(drop);
+        }
+    });
+}
+
+/// With 20 more keys it must lock all, and with 200 only the two that keep changing.
+#[test]
+fn a_wide_read_locks_the_keys_that_keep_changing_at_their_home() {
+    let dev = Dev::start("--gateways 0");
+    let gateways = ["a", "b", "c"].map(|name| patient_gateway(&dev, name, ""));
+    let mut peers = gateways.each_ref().map(|gateway| Peer::connect(gateway.address));
+    assert_eq!(converse(&mut peers[0], "MSET x 0 y 0 s text|RPUSH list a"), ["+OK", ":1"]);
+    (0..4).for_each(|_| repeat(&gateways[0], "MULTI\nINCR x\nINCR y\nEXEC\n", 6));
+    let sent = || gateways[1..].iter().map(|it| it.metric("sent_home_total")).sum::<u64>();
+    for (command, more) in [("MGET", 20), ("MGET", 200), ("EXISTS", 20)] {
+        let absent = String::from_iter((0..more).map(|key| format!(" {key}")));
+        let (request, enough, mut last) =
+            (format!("{command} x s list y x{absent}"), sent() + 5, 0);
+        eventually("the locked reads go to the home", || {
+            for peer in &mut peers[1..] {
+                let first = peer.ask(&request);
+                if command == "EXISTS" {
+                    assert_eq!(first, ":5");
+                    continue;
+                }
+                assert_eq!(first, format!("*{}", 5 + more));
+                let values = Vec::from_iter((0..5 + more).map(|_| peer.reply()));
+                assert_eq!(values[1..5], ["text", "$-1", &values[0], &values[0]]);
+                assert!(values[5..].iter().all(|it| it == "$-1"));
+                let count: u64 = values[0].parse().unwrap();
+                assert!(std::mem::replace(&mut last, count) <= count);
+            }
+            sent() >= enough
+        });
+    }
+}
+
+/// Three of the gateways only update the key, and so must be told where its transactions run.
+#[test]
+fn the_updates_and_the_transactions_of_a_key_have_one_home() {
+    let dev = Dev::start("--gateways 0");
+    let gateways = ["a", "b", "c", "d", "e"].map(|name| patient_gateway(&dev, name, ""));
+    gateways.iter().cycle().take(10).for_each(|gateway| repeat(gateway, "INCR x\n", 1));
+    home(&gateways);
+    gateways[..2].iter().for_each(|it| repeat(it, "MULTI\nINCR x\nINCR y\nEXEC\n", 6));
+    let hosted = || gateways.each_ref().map(|gateway| gateway.metric("hosted_total"));
+    let mut before = hosted();
+    eventually("one gateway takes all of 500 writes", || {
+        let now = hosted();
+        let taken =
+            Vec::from_iter(now.iter().zip(before).map(|(now, it)| now - it).filter(|it| *it > 0));
+        before = if taken.len() > 1 { now } else { before };
+        matches!(taken[..], [(500..)])
+    });
 }
