@@ -244,6 +244,8 @@ impl Passes<'_> {
     /// Reads `keys` until their last reads show one instant, which comes after every earlier read.
     async fn align(&mut self, keys: &[usize]) -> Result<(), Error> {
         let (mut still, mut moving) = (keys.to_vec(), Vec::new());
+        // One more pass here is better than more locks at a client that serves all others.
+        let few = if self.locker.is_some() { 2 } else { FEW };
         for pass in 0.. {
             let again = self.read(&still).await?;
             let changed = self.replace(&still, again);
@@ -261,7 +263,7 @@ impl Passes<'_> {
             moving.extend(still.extract_if(.., |key| changed.contains(key)));
             if moving.len() <= 1 {
                 // Its last read lies between two passes over the others.
-            } else if moving.len() * FEW <= keys.len() {
+            } else if moving.len() * few <= keys.len() {
                 Box::pin(self.align(&moving)).await?;
             } else {
                 still.append(&mut moving);

@@ -333,7 +333,7 @@ fn repeat(gateway: &Gateway, request: &'static str, lines: usize) {
     });
 }
 
-/// With 20 more keys it must lock all, and with 200 only the two that keep changing.
+/// It locks only the two that keep changing, and must still show the others.
 #[test]
 fn a_wide_read_locks_the_keys_that_keep_changing_at_their_home() {
     let dev = Dev::start("--gateways 0");
@@ -342,7 +342,7 @@ fn a_wide_read_locks_the_keys_that_keep_changing_at_their_home() {
     assert_eq!(converse(&mut peers[0], "MSET x 0 y 0 s text|RPUSH list a"), ["+OK", ":1"]);
     (0..4).for_each(|_| repeat(&gateways[0], "MULTI\nINCR x\nINCR y\nEXEC\n", 6));
     let sent = || gateways[1..].iter().map(|it| it.metric("sent_home_total")).sum::<u64>();
-    for (command, more) in [("MGET", 20), ("MGET", 200), ("EXISTS", 20)] {
+    for (command, more) in [("MGET", 200), ("EXISTS", 20)] {
         let absent = String::from_iter((0..more).map(|key| format!(" {key}")));
         let (request, enough, mut last) =
             (format!("{command} x s list y x{absent}"), sent() + 5, 0);
