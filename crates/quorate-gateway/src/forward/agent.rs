@@ -100,11 +100,9 @@ impl Agent {
             pipe.receive(cx, |request| match request {
                 Request::Get(id, key) => queue.push(id.into(), &key, Operation::Get, deadline),
                 Request::Run(number, left, job) => {
-                    let finish = host.run(
-                        (number, job),
-                        questions.clone(),
-                        now + Duration::from_micros(left),
-                    );
+                    let left = Duration::from_micros(left);
+                    patience.note_job(left.div_duration_f32(settings.tick()));
+                    let finish = host.run((number, job), questions.clone(), now + left);
                     jobs.push(finish.map(move |finish| Response::Finished(number, finish)));
                 }
                 Request::Consent(is_given) => {

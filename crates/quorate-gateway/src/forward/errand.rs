@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::homes::{Route, Target};
 use super::hot::Kind;
 use super::link::{Place, Sent};
-use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
+use super::{Finish, Homes, Job, MAX_FORWARDED, MAX_UPDATED, Work, checks};
 use crate::budget::Reservation;
 use crate::call::Call;
 use crate::found::{Done, Found};
@@ -30,6 +30,8 @@ use crate::store::Operation;
 use crate::transact::{self};
 
 const HOME_LOST: &str = "the gateway that ran the command for this one did not finish it in time";
+/// A write runs at its origin once homes have dismissed it so often, since that is too far away for them.
+const DISMISSALS: u32 = 3;
 
 /// What decides on a home's questions about one write.
 pub(super) struct Assent {
@@ -174,7 +176,7 @@ impl Errand {
     fn route(&self, homes: &Homes) -> Option<Route> {
         match &self.operation {
             Operation::Update(it) | Operation::Overwrite(it)
-                if !it.writes_once && it.shortage.is_none() =>
+                if !it.writes_once && it.shortage.is_none() && it.size() <= MAX_UPDATED =>
             {
                 homes.route([&self.key].into_iter(), Kind::Update)
             }
@@ -226,6 +228,7 @@ impl Errand {
         latest: Instant,
     ) -> Result<Found, Self> {
         let (timeout, overdue) = (homes.settings.timeout, Failure::not_applied(OVERDUE));
+        let (mut dismissals, mut has_left) = (0, false);
         loop {
             let Trip { target, caller, sent, _place } = trip;
             let link = sent.link.clone();
@@ -234,6 +237,8 @@ impl Errand {
                 checks::suspect(&link, &homes.settings);
             }
             let mut assent = assent.expect("a write has one");
+            has_left |= link.has_been_up();
+            dismissals += u32::from(matches!(finish, Finish::Dismissed));
             let has_time = || Instant::now() + timeout / 8 < self.deadline;
             match (finish, assent.given.take()) {
                 (Finish::Committed, Some((_, replies))) => {
@@ -267,7 +272,10 @@ impl Errand {
             }
             let is_awaited = Instant::now() < caller.due || !caller.sender.leaving.is_cancelled();
             // An attempt that times out at the next home holds the key until it has been rolled back.
-            if Instant::now() + timeout / 2 >= self.deadline || !is_awaited {
+            let is_late = Instant::now() + timeout / 2 >= self.deadline;
+            if is_awaited && has_time() && (is_late && !has_left || dismissals == DISMISSALS) {
+                return Err(self);
+            } else if is_late || !is_awaited {
                 return Ok(Err(Failure { is_timeout: true, ..Failure::not_applied(HOME_LOST) }));
             }
             match self.route(&homes).and_then(|route| self.set_out(&homes, route, latest)) {

@@ -10,7 +10,7 @@ use quorate_client::{
 use quorate_commands::Pages;
 use tokio::time::Instant;
 
-use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks, hot};
+use super::{Finish, Homes, Job, MAX_FORWARDED, MAX_UPDATED, Work, checks, hot};
 use crate::batch::Batch;
 use crate::budget::Account;
 use crate::call::run_transaction;
@@ -24,9 +24,6 @@ use crate::scripts::Scripts;
 use crate::transact::{Proposed, latest, transact};
 use crate::transaction::MAX_HELD;
 
-/// Each update copies and decodes its key, so those of larger values are declined.
-/// A list that is larger soon spills.
-const MAX_UPDATED: usize = 16 << 10;
 /// Roughly the memory that a job takes beyond its request.
 const OVERHEAD: usize = 1 << 10;
 
@@ -109,6 +106,10 @@ impl Host {
         };
         let Some(transaction) = packed.unpack(&self.scripts, judge) else { return Ok(Vec::new()) };
         self.homes.host((transaction.keys(), hot::Kind::of(&transaction)), (self.origin, hot));
+        // A follower's origin has a set of workers for each caller, and here all of its callers share one.
+        if hot.is_none() && transaction.scripts().any(|eval| eval.habits.is_slow.get()) {
+            return Ok(Vec::new());
+        }
         let fits = move |bytes| {
             room.clear();
             bytes <= MAX_FORWARDED && room.grow(bytes, true)

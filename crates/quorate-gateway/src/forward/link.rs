@@ -78,6 +78,7 @@ pub(super) struct Link {
     checks: Arc<Semaphore>,
     /// Whether the peer has failed its last check.
     is_avoided: AtomicBool,
+    has_been_up: AtomicBool,
     links_up: Gauge,
 }
 
@@ -176,6 +177,7 @@ impl Link {
             followers: Place::default(),
             checks,
             is_avoided,
+            has_been_up: false.into(),
             links_up,
         });
         (link.clone(), Keeper { link, peer, settings, is_logged: false }.keep_up())
@@ -198,6 +200,11 @@ impl Link {
             self.wanted.notify_one();
         }
         (phase != Phase::Down && !self.is_avoided.load(Relaxed)).then_some(share)
+    }
+
+    /// If not, none of its jobs has left this gateway.
+    pub(super) fn has_been_up(&self) -> bool {
+        self.has_been_up.load(Relaxed)
     }
 
     /// It is `None` while another check is under way.
@@ -346,6 +353,7 @@ impl Keeper {
             }
             Response::Hello(_) => {
                 tracing::info!(peer, "forwarding to a peer");
+                link.has_been_up.store(true, Relaxed);
                 let before = std::mem::replace(&mut link.state().phase, Phase::Up);
                 link.links_up.inc_by((before != Phase::Up).into());
                 self.is_logged = false;

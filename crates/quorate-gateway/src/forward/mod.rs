@@ -57,6 +57,9 @@ use crate::transaction::Packed;
 const PROTOCOL: &str = "quorate/7/forward";
 /// A write runs at its origin if its request or its replies have more bytes than this. The largest wave just fits.
 const MAX_FORWARDED: usize = quorate_client::MAX_VALUE;
+/// An update runs at its origin if it stores a larger value than this, since consents would queue behind those. So it
+/// does if it finds one, since each update at a home copies and decodes its key. A list that is larger soon spills.
+const MAX_UPDATED: usize = 16 << 10;
 
 /// What both ends of a link need.
 #[derive(Clone)]

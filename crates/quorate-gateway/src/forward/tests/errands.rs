@@ -209,6 +209,29 @@ async fn a_write_that_its_home_has_dismissed_is_sent_again_with_nothing_to_resol
     assert_eq!(reply.await.unwrap(), Reply::Integer(2));
 }
 
+#[tokio::test]
+async fn a_write_that_its_home_keeps_dismissing_runs_at_its_origin() {
+    let (mut scene, _kept) = Scene::new().await;
+    let ((_, reply), mut home) = (scene.write(), scene.home().await);
+    for _ in 0..3 {
+        let (number, _) = home.job().await;
+        home.finish(number, Finish::Dismissed).await;
+    }
+    assert_eq!(
+        timeout(PATIENCE / 8, reply).await.unwrap().unwrap(),
+        Reply::text("it runs at its origin")
+    );
+}
+
+/// Their ports answer nothing, as behind a firewall.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_has_waited_for_homes_that_never_answer_runs_at_its_origin() {
+    let ((scene, _kept), mut links) = (Scene::new().await, Links::new());
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    scene.homes.draw_routes(&[1, 2, 3, 4].map(|it| (it, silent.local_addr().unwrap())), &mut links);
+    assert_eq!(scene.write().1.await.unwrap(), Reply::text("it runs at its origin"));
+}
+
 /// It answers every ping, and neither ends nor fails the write.
 #[tokio::test]
 async fn a_home_that_gets_nothing_done_is_checked_and_loses_its_writes_only_if_it_fails_that() {

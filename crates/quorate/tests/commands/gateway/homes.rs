@@ -365,6 +365,43 @@ fn a_wide_read_locks_the_keys_that_keep_changing_at_their_home() {
     }
 }
 
+#[test]
+fn large_sets_and_slow_followers_run_at_their_own_gateway() {
+    const WORK: &str = "for i = 1, ARGV[1] do end redis.call('incr', KEYS[1]) return 7";
+    let dev = Dev::start("--gateways 0");
+    let gateways = ["a", "b"].map(|name| patient_gateway(&dev, name, ""));
+    let mut peers = gateways.each_ref().map(|gateway| Peer::connect(gateway.address));
+    let (pay, set) =
+        ("MSET shop 1 other 1\n".repeat(20), format!("SET shop {}", "x".repeat(20_000)));
+    let sent = |at: usize| gateways[at].metric("sent_home_total");
+    let mut origin = None;
+    eventually("only the small write goes to the home", || {
+        peers.iter_mut().for_each(|peer| peer.send(&pay));
+        peers.iter_mut().for_each(|peer| assert_eq!(converse(peer, ""), ["+OK"; 20]));
+        origin = (0..2).find(|&at| {
+            let before = sent(at);
+            assert_eq!(peers[at].ask(&set), "+OK");
+            assert_eq!(sent(at), before);
+            assert_eq!(peers[at].ask("SET shop 1"), "+OK");
+            sent(at) > before
+        });
+        origin.is_some()
+    });
+    let at = origin.unwrap();
+    eventually("the origin runs the slow script", || {
+        (0..16).for_each(|_| assert_eq!(peers[at].ask("MSET shop 1 other 1"), "+OK"));
+        // Each try has a script of its own, which neither gateway knows to be slow.
+        let script = format!("{WORK} --{}", sent(at));
+        let mut run =
+            |rounds| assert_eq!(peers[at].ask(&format!("EVAL \"{script}\" 2 a b {rounds}")), ":7");
+        run(1);
+        let before = sent(at);
+        (0..4).for_each(|_| run(5_000_000));
+        // It stops sending the script once it has run that itself.
+        sent(at) == before + 2
+    });
+}
+
 /// Three of the gateways only update the key, and so must be told where its transactions run.
 #[test]
 fn the_updates_and_the_transactions_of_a_key_have_one_home() {
