@@ -401,6 +401,12 @@ impl Client {
         self.shared.link.report().cpu_time
     }
 
+    /// The same, with the time for which the thread has been kept from its core in the middle of its work.
+    #[doc(hidden)]
+    pub fn time_awake(&self) -> Duration {
+        self.shared.link.report().time_awake
+    }
+
     /// How long a dead key is sure to keep its [annotation](crate::Annotated) after its last write, in the groups
     /// that the client has used.
     pub fn annotation_life(&self) -> Duration {

@@ -87,6 +87,7 @@ pub(crate) fn spawn(
         ended: Vec::new(),
         review_at: None,
         has_heard: false,
+        awake: (0, Now::read().steady),
         liars: BTreeSet::new(),
         monitor: Monitor::default(),
         tap,
@@ -135,6 +136,8 @@ struct Driver {
     review_at: Option<Micros>,
     /// Whether its last wait brought anything from the network.
     has_heard: bool,
+    /// For how long it has been awake before its last wait, and when that ended.
+    awake: (Micros, Micros),
     /// Those already logged.
     liars: BTreeSet<NodeId>,
     monitor: Monitor,
@@ -184,6 +187,7 @@ impl Driver {
     /// Waits for the network, a submission or a timer. Returns when the wait ended.
     fn receive(&mut self) -> io::Result<Now> {
         let wake = self.machine.next_wake().into_iter().chain(self.executor.next_wake());
+        self.awake.0 += Now::read().steady - self.awake.1;
         // The other members' replies are most likely close behind.
         if self.has_heard {
             let until = wake.clone().fold(self.machine.rests_until(), Micros::min);
@@ -215,6 +219,7 @@ impl Driver {
         })?;
         self.has_heard = woke.is_some();
         let now = Now::read();
+        self.awake.1 = woke.unwrap_or(now).steady;
         if let Some(map) = self.former_addresses.take(now.steady) {
             self.machine.learn_map(now, &map);
         }
@@ -295,6 +300,7 @@ impl Driver {
         report.health = self.monitor.report(now.steady);
         report.reputations.clone_from(&reputations);
         report.cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        report.time_awake = Duration::from_micros(self.awake.0);
         drop(report);
         for (node, reputation) in reputations {
             if let Some(offence) = reputation.last_offence

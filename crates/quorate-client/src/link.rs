@@ -77,6 +77,7 @@ pub(crate) struct Report {
     pub(crate) counters: Counters,
     pub(crate) traffic: Traffic,
     pub(crate) cpu_time: Duration,
+    pub(crate) time_awake: Duration,
     pub(crate) tap: Arc<Tap>,
 }
 
@@ -139,7 +140,7 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// Makes both ends.
 pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
-    let (counters, traffic, cpu_time) = Default::default();
+    let (counters, traffic, cpu_time, time_awake) = Default::default();
     let queue = Mutex::new(Queue {
         submissions: Vec::new(),
         wake_at: None,
@@ -158,6 +159,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         counters,
         traffic,
         cpu_time,
+        time_awake,
         tap: Arc::default(),
     });
     let shared = Arc::new(Shared { queue, report, is_gathering: false.into() });

@@ -18,6 +18,9 @@ pub(crate) struct Balance {
     most: usize,
     /// The threads before this one have work.
     in_use: usize,
+    spares_first: bool,
+    /// Whether the first has given up all that it can.
+    is_first_bare: bool,
     /// When it last looked, and each thread's CPU time then.
     last: Option<(Instant, Vec<Duration>)>,
     /// What the last looks have called for, and how many.
@@ -34,11 +37,26 @@ pub(crate) struct Move {
 
 impl Balance {
     pub(crate) fn new(most: usize) -> Self {
-        Self { most, in_use: 1, last: None, wanted: None }
+        Self {
+            most,
+            in_use: 1,
+            spares_first: false,
+            is_first_bare: false,
+            last: None,
+            wanted: None,
+        }
     }
 
     pub(crate) fn in_use(&self) -> usize {
         self.in_use
+    }
+
+    /// While this holds, the first thread gives up all that it can once its load is not [light](LIGHT), and gets nothing
+    /// back until it is. Times from before a change are not compared with later ones.
+    pub(crate) fn spare_first(&mut self, spares_first: bool) {
+        if std::mem::replace(&mut self.spares_first, spares_first) != spares_first {
+            (self.last, self.wanted) = (None, None);
+        }
     }
 
     /// Takes the CPU time that each thread has used so far.
@@ -58,20 +76,28 @@ impl Balance {
         let count = self.wanted.filter(|it| {
             change.is_some_and(|new| (new.from, new.is_whole) == (it.0.from, it.0.is_whole))
         });
+        let is_fold = |it: &Move| it.is_whole && it.from > 0;
         self.wanted = change.map(|change| (change, 1 + count.map_or(0, |it| it.1)));
         let (change, _) = self
             .wanted
-            .take_if(|(it, count)| *count >= if it.is_whole { LOOKS.1 } else { LOOKS.0 })?;
-        self.in_use = if change.is_whole { change.from } else { self.in_use.max(change.to + 1) };
+            .take_if(|(it, count)| *count >= if is_fold(it) { LOOKS.1 } else { LOOKS.0 })?;
+        self.in_use = if is_fold(&change) { change.from } else { self.in_use.max(change.to + 1) };
+        self.is_first_bare =
+            change.to > 0 && (self.is_first_bare || change.from == 0 && change.is_whole);
         self.last = None;
         Some(change)
     }
 
     fn choose(&self, busy: &[f64]) -> Option<Move> {
         let by_load = |a: &usize, b: &usize| busy[*a].total_cmp(&busy[*b]);
-        let (from, last) = ((0..busy.len()).max_by(by_load)?, busy.len() - 1);
+        let first = usize::from(self.spares_first);
+        let (last, others) = (busy.len().checked_sub(1)?, first..busy.len());
+        if self.spares_first && !self.is_first_bare && busy[0] >= LIGHT && self.most > 1 {
+            return Some(Move { from: 0, to: others.min_by(by_load).unwrap_or(1), is_whole: true });
+        }
+        let from = others.clone().max_by(by_load)?;
         if busy[from] >= FULL {
-            let roomy = (0..busy.len()).min_by(by_load).filter(|it| busy[*it] < ROOMY);
+            let roomy = others.min_by(by_load).filter(|it| busy[*it] < ROOMY);
             let to = roomy.or((busy.len() < self.most).then_some(busy.len()))?;
             return Some(Move { from, to, is_whole: false });
         }
@@ -101,4 +127,23 @@ fn threads_are_added_while_one_is_full_and_folded_once_the_load_has_gone() {
         balance.in_use()
     };
     assert_eq!([0.8, 1.2, 0.7, 3.0, 9.0, 0.3].map(&mut settle), [1, 2, 2, 4, 4, 1]);
+}
+
+/// Transactions take half of the first thread, and can't move.
+#[test]
+fn a_first_thread_that_is_spared_gives_up_everything_before_it_is_full() {
+    let (mut balance, mut now, mut times) = (Balance::new(4), Instant::now(), [Duration::ZERO; 2]);
+    let mut moves = |spares_first, loads: [f64; 2]| {
+        let look = |_| {
+            now += Duration::from_secs(1);
+            (0..2).for_each(|at| times[at] += Duration::from_secs_f64(loads[at]));
+            balance.spare_first(spares_first);
+            balance.look(now, times.into_iter())
+        };
+        Vec::from_iter((0..12).filter_map(look).map(|it| (it.from, it.to, it.is_whole)))
+    };
+    assert_eq!(moves(false, [0.7, 0.0]), []);
+    assert_eq!(moves(true, [0.7, 0.0]), [(0, 1, true)]);
+    assert_eq!(moves(true, [0.9, 0.2]), []);
+    assert_eq!(moves(true, [0.2, 0.2]), [(1, 0, true)]);
 }

@@ -2,7 +2,8 @@
 //!
 //! The first runs all transactions that may write, and for as long as its thread keeps up everything else. More cost more CPU for each
 //! operation, since each has its own sessions and batches. So a *helper* takes over a share of the gets, and then of the
-//! other commands on one key, only while a thread is fully busy. See journal/threads-by-need.md.
+//! other commands on one key, only while a thread is fully busy. The home of
+//! other gateways' transactions gives them all away sooner. See journal/threads-by-need.md.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -162,8 +163,9 @@ pub(crate) async fn probe(client: &Client) -> Result<(), Reason> {
     select_ok(reads).await.map(drop).map_err(|error| error.reason().clone())
 }
 
-/// Spreads the work of a gateway that has one client over helpers, while it needs them.
-pub(crate) async fn balance(mut current: Current) {
+/// Spreads the work of a gateway that has one client over helpers, while it needs them. `is_home` tells whether it has run
+/// other gateways' transactions since the last call.
+pub(crate) async fn balance(mut current: Current, is_home: impl Fn() -> bool) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let most = (1 + HELPERS).min(cores / 2).max(1);
     let mut balance = Balance::new(most);
@@ -174,8 +176,11 @@ pub(crate) async fn balance(mut current: Current) {
             balance = Balance::new(most);
         }
         let clients = current.borrow_and_update().clone();
-        if let Some(change) =
-            balance.look(tokio::time::Instant::now(), clients.each().map(Client::cpu_time))
+        let is_home = is_home();
+        balance.spare_first(is_home);
+        // All gateways' transactions wait for a home's thread, also while that waits for a core.
+        let time = if is_home { Client::time_awake } else { Client::cpu_time };
+        if let Some(change) = balance.look(tokio::time::Instant::now(), clients.each().map(time))
             && let Err(error) = clients.shift(change).await
         {
             tracing::warn!(%error, "can't move work to another client");

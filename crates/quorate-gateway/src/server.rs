@@ -162,7 +162,8 @@ async fn serve(
     tokio::spawn(probe.clone().watch(clients.clone(), lease));
     tokio::spawn(sweep(clients.clone(), homes.clone()));
     if args.client_threads.is_none() {
-        tokio::spawn(clients::balance(clients.clone()));
+        let homes = homes.clone();
+        tokio::spawn(clients::balance(clients.clone(), move || homes.has_hosted_transactions()));
     }
     let (connections, hosted) = (TaskTracker::new(), TaskTracker::new());
     let may_write = access.credential.grant.body.role == Role::Writer;

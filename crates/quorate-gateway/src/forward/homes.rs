@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -59,6 +59,7 @@ pub(crate) struct Homes {
     /// How many other gateways are in the roster.
     others: AtomicUsize,
     met_rival: Notify,
+    hosts_transactions: AtomicBool,
     /// What it has last told its origins.
     pub(super) share: watch::Sender<Share>,
     pub(super) resolver: Resolver,
@@ -184,9 +185,20 @@ impl Homes {
         let sharer = Sharer::new(settings.tick() * Patience::FOR_HOME.least());
         let state =
             State { hot: HotKeys::default(), routes: None, recent: AT_FIRST, sharer }.into();
-        let (others, met_rival, share, resolver, links_up, sent, hosted) = Default::default();
-        let homes =
-            Self { settings, state, others, met_rival, share, resolver, links_up, sent, hosted };
+        let (others, met_rival, hosts_transactions, share, resolver, links_up, sent, hosted) =
+            Default::default();
+        let homes = Self {
+            settings,
+            state,
+            others,
+            met_rival,
+            hosts_transactions,
+            share,
+            resolver,
+            links_up,
+            sent,
+            hosted,
+        };
         registry.register(
             "homes",
             "Gateways that take this one's hot writes",
@@ -244,6 +256,7 @@ impl Homes {
             (Kind::Update, Some(id)) => SmallVec::from_slice(&[id]),
             _ => SmallVec::<[Id; 8]>::from_iter(names.map(|name| namer.id(name))),
         };
+        self.hosts_transactions.fetch_or(kind != Kind::Update, Relaxed);
         self.with_state(|state| {
             state.sharer.has_followers |= hot.is_none() && kind == Kind::Transaction;
             state.host((&ids, kind), (user, hot), Instant::now());
@@ -268,12 +281,9 @@ impl Homes {
         if place > 0 && is_tied(clients.all[0].id(name)) { 0 } else { place }
     }
 
-    /// Notes how long it has taken over another gateway's write of so many `keys`. Large ones wait for each other's
-    /// keys, so their time says nothing of its thread.
-    pub(super) fn time_write(&self, keys: usize, took: Duration) {
-        if keys <= LARGE {
-            self.state().sharer.note_write(took > self.settings.timeout / 4);
-        }
+    /// Whether it has run another gateway's transaction since the last call.
+    pub(crate) fn has_hosted_transactions(&self) -> bool {
+        self.hosts_transactions.swap(false, Relaxed)
     }
 
     /// Has the hot keys go to other gateways from now on.
@@ -316,7 +326,7 @@ impl Homes {
         let mut ticks = self.settings.ticks();
         loop {
             ticks.tick().await;
-            let cpu_time = self.settings.client().cpu_time();
+            let awake = self.settings.client().time_awake();
             let map = self.settings.clients.borrow().newest_map();
             // This dials the home of the transactions, which may have keys to tie.
             self.home_of(Target::Transactions);
@@ -326,7 +336,7 @@ impl Homes {
             self.resolver.review(now);
             sharer.beat(now);
             if sharer.is_review_due(now) {
-                sharer.review(now, cpu_time);
+                sharer.review(now, awake);
             }
             let share = sharer.share(now);
             self.share.send_if_modified(|told| std::mem::replace(told, share) != share);

@@ -71,10 +71,7 @@ impl Host {
             return Finish::Failed(Error::from(Cause::Overloaded).into());
         }
         let guest = Guest::new(number, caller, questions);
-        let (keys, began) =
-            (if let Work::Transact(it) = &work { it.keys() } else { 1 }, Instant::now());
         let ended = self.write((work, hot), Judge::Guest(guest.clone()), deadline).await;
-        self.homes.time_write(keys, began.elapsed());
         match ended {
             _ if guest.has_written() => Finish::Committed,
             Err(failure) if failure.outcome_unknown => Finish::Unknown,

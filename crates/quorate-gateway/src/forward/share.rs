@@ -13,8 +13,8 @@ use tokio::time::Instant;
 /// After a pause it rests for as long again and this much more, up to a limit.
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// It leaves followers while its client's thread uses more of a core than this, and takes them back below that. In
-/// between it leaves them if its writes are slow, since a thread that has to wait for cores never gets so much.
+/// It leaves followers while its client's thread is awake for more of the time than this, and takes them back below that.
+/// A thread that has to wait for its core never shows so much CPU time.
 const BUSY: (f32, f32) = (0.75, 0.5);
 /// The least that a review gives back.
 const REGAINED: u8 = 8;
@@ -56,19 +56,16 @@ pub(super) struct Sharer {
     beat: Option<Instant>,
     rests_until: Option<Instant>,
     is_stopping: bool,
-    /// When it last looked at its client's CPU time, and what that was.
+    /// When it last looked at its client's time awake, and what that was.
     reviewed: Option<(Instant, Duration)>,
-    /// How many quick writes it has run for others since then, and how many slow ones.
-    writes: [u32; 2],
-    /// Whether any of those was a follower.
+    /// Whether it has run a follower for another gateway since then.
     pub(super) has_followers: bool,
 }
 
 impl Sharer {
     pub(super) fn new(longest_gap: Duration) -> Self {
-        let (share, beat, rests_until, is_stopping, reviewed, writes, has_followers) =
-            Default::default();
-        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, writes, has_followers }
+        let (share, beat, rests_until, is_stopping, reviewed, has_followers) = Default::default();
+        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, has_followers }
     }
 
     /// A pause counts before the next beat has shown it, since the commands that have waited come at once.
@@ -90,25 +87,18 @@ impl Sharer {
         }
     }
 
-    pub(super) fn note_write(&mut self, is_slow: bool) {
-        self.writes[usize::from(is_slow)] += 1;
-    }
-
     pub(super) fn is_review_due(&self, now: Instant) -> bool {
         self.reviewed.is_none_or(|(at, _)| at + REVIEW_EVERY <= now)
     }
 
-    pub(super) fn review(&mut self, now: Instant, cpu_time: Duration) {
-        let Some((at, before)) = self.reviewed.replace((now, cpu_time)) else { return };
+    pub(super) fn review(&mut self, now: Instant, awake: Duration) {
+        let Some((at, before)) = self.reviewed.replace((now, awake)) else { return };
         let (load, old) =
-            (cpu_time.saturating_sub(before).div_duration_f32(now - at), self.share.part);
-        let [quick, slow] = std::mem::take(&mut self.writes);
-        let is_busy = load > BUSY.0 || load > BUSY.1 && slow > quick;
+            (awake.saturating_sub(before).div_duration_f32(now - at), self.share.part);
         self.share.part = match std::mem::take(&mut self.has_followers) {
-            true if is_busy => old.div_ceil(2),
+            true if load > BUSY.0 => old.div_ceil(2),
             _ if load < BUSY.1 => {
-                let bearable = if slow > quick { 0.0 } else { f32::from(old) * AIM / load };
-                old.saturating_add(REGAINED).max(bearable as u8)
+                old.saturating_add(REGAINED).max((f32::from(old) * AIM / load) as u8)
             }
             _ => old,
         };
@@ -138,33 +128,17 @@ mod tests {
         assert_eq!((25..200).find(|tick| beat(*tick) == Share::ALL), Some(25 + 20 + 40));
     }
 
-    #[test]
-    fn a_gateway_that_gets_only_part_of_a_core_leaves_followers_if_its_writes_are_slow() {
-        for (percent, is_slow, keeps_all) in
-            [(60, false, true), (60, true, false), (30, true, true)]
-        {
-            let (mut sharer, start) = (Sharer::new(TICK), Instant::now());
-            for review in 0..3 {
-                sharer.note_write(is_slow);
-                sharer.has_followers = true;
-                let time = review * REVIEW_EVERY;
-                sharer.review(start + time, time * percent / 100);
-            }
-            assert_eq!(sharer.share(start) == Share::ALL, keeps_all);
-        }
-    }
-
     /// The writes would fill two cores, and a fifth of them have hot keys.
     #[test]
     fn a_busy_gateway_leaves_followers_until_it_has_room_and_later_takes_them_back() {
-        let (mut sharer, start, mut cpu_time) = (Sharer::new(TICK), Instant::now(), Duration::ZERO);
+        let (mut sharer, start, mut awake) = (Sharer::new(TICK), Instant::now(), Duration::ZERO);
         let mut review = |number: u32, demand: f32| {
             let (now, share) = (start + number * REVIEW_EVERY, sharer.share(start));
             let taken = (1..=1000).filter(|it| share.takes(key(*it), 7)).count() as f32 / 1000.0;
             let load = demand * (0.2 + 0.8 * taken);
-            cpu_time += REVIEW_EVERY.mul_f32(load.min(1.0));
+            awake += REVIEW_EVERY.mul_f32(load.min(1.0));
             sharer.has_followers = true;
-            sharer.review(now, cpu_time);
+            sharer.review(now, awake);
             (load, share)
         };
         let busy = Vec::from_iter((0..20).map(|number| review(number, 2.0)));

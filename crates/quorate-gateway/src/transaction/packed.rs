@@ -69,11 +69,6 @@ impl Transaction {
 }
 
 impl Packed {
-    /// How many keys it has.
-    pub(crate) fn keys(&self) -> usize {
-        self.keys.len()
-    }
-
     /// It is `None` if a script does not compile.
     pub(crate) fn unpack(self, scripts: &Scripts, judge: Judge) -> Option<Transaction> {
         let Self {
