@@ -1,8 +1,11 @@
 //! A read of several keys shows them at one instant.
 
+use std::sync::{Arc, Mutex};
+
+use futures_channel::oneshot;
 use futures_util::FutureExt;
 use quorate_engine::composite::{
-    Answer, Call, Declared, Keep, MAX_BYTES, PATIENCE, Provenance, Spawner,
+    Answer, Call, Declared, Keep, Locker, MAX_BYTES, PATIENCE, Provenance, Spawner,
 };
 use quorate_engine::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -234,6 +237,44 @@ fn a_multi_get_shows_no_later_write_without_an_earlier_one() {
         let is_between = document == pointer + 1 && delayed.contains(&document);
         assert!(document == pointer || is_between, "{document} and {pointer} after {turns} turns");
     }
+}
+
+/// `a` and `b` change in every round. `late` changes once, while the locker first reads those.
+#[test]
+fn a_locker_reads_only_the_busy_keys_and_the_others_must_hold_still_around_that() {
+    let mut world = World::new();
+    let reader = world.client(true, PATIENCE);
+    let asked = Arc::new(Mutex::new(Vec::new()));
+    let read = |world: &World| {
+        let (gets, asked) = (first_reads(world, "a b late c d e f g"), asked.clone());
+        let locker: Locker = Box::new(move |names, _| {
+            let (answer, answered) = oneshot::channel::<()>();
+            let mut asked = asked.lock().unwrap();
+            let held = asked.is_empty().then_some(answer);
+            asked.push((names.concat(), held));
+            let found = vec![Some(Content::string("locked".into())); names.len()];
+            answered.map(|_| Ok(Some(found))).boxed()
+        });
+        reader.snapshot_with(world.time + 60 * SECOND, gets, Keep::Value, Some(locker))
+    };
+    let first = read(&world);
+    let is_asked = |turn| {
+        ["a", "b"].into_iter().for_each(|key| world.put(key, vec![turn]));
+        world.pass(MILLISECOND);
+        !asked.lock().unwrap().is_empty()
+    };
+    assert!((0..100).any(is_asked));
+    world.put("late", vec![1]);
+    world.pass(10 * MILLISECOND);
+    asked.lock().unwrap()[0].1 = None;
+    let seen = world.wait(first).unwrap();
+    assert!(seen[..3].iter().all(|it| it.content == Some(Content::string("locked".into()))));
+    assert!(seen[3..].iter().all(|it| it.content.is_none()));
+
+    // The next one knows which keys are busy, although they now hold still.
+    world.wait(read(&world)).unwrap();
+    let asked = Vec::from_iter(asked.lock().unwrap().drain(..).map(|it| it.0));
+    assert_eq!(asked, ["ab", "ablate", "ab"].map(str::as_bytes));
 }
 
 /// `hot` changes in every round, and `warm` once.

@@ -237,13 +237,26 @@ struct Passes<'a> {
 
 impl Passes<'_> {
     async fn finish(mut self) -> Result<Vec<Shown>, Error> {
-        self.align(&Vec::from_iter(0..self.keys.len())).await?;
+        let (all, now) = (Vec::from_iter(0..self.keys.len()), self.handle.now().steady);
+        let is_busy =
+            |key: &usize| self.handle.with(|it| it.scheduler.is_contended(&self.keys[*key].0, now));
+        let mut busy = Vec::from_iter(all.iter().copied().filter(is_busy));
+        // It need not find out again that they keep changing.
+        if self.locker.is_some() && busy.len() > 1 && self.may_lock(&busy) {
+            let locked = self.read_locked(&busy).await?;
+            self.replace(&busy, locked);
+        } else {
+            busy.clear();
+        }
+        self.align(&all, busy).await?;
         Ok(self.seen)
     }
 
-    /// Reads `keys` until their last reads show one instant, which comes after every earlier read.
-    async fn align(&mut self, keys: &[usize]) -> Result<(), Error> {
-        let (mut still, mut moving) = (keys.to_vec(), Vec::new());
+    /// Reads `keys` until their last reads show one instant, which comes after every earlier read. Those of them that
+    /// are `moving`, in their order, have just been read at one instant.
+    async fn align(&mut self, keys: &[usize], mut moving: Vec<usize>) -> Result<(), Error> {
+        let mut still = keys.to_vec();
+        still.retain(|key| moving.binary_search(key).is_err());
         // One more pass here is better than more locks at a client that serves all others.
         let few = if self.locker.is_some() { 2 } else { FEW };
         for pass in 0.. {
@@ -252,10 +265,16 @@ impl Passes<'_> {
             if changed.is_empty() {
                 break;
             }
+            let are_busy = self.locker.is_some() && changed.len() > (keys.len() / few).max(1);
             if pass >= OPTIMISTIC_PASSES && self.handle.terms.is_divisible {
                 // Its caller can read fewer keys at once, or lock them where their writes are merged.
                 return Err(Cause::Locked.into());
-            } else if pass >= OPTIMISTIC_PASSES && self.may_lock(keys) {
+            } else if (pass >= OPTIMISTIC_PASSES || are_busy) && self.may_lock(keys) {
+                if are_busy {
+                    let (ids, now) =
+                        (changed.iter().map(|&key| self.keys[key].0), self.handle.now());
+                    self.handle.with(|it| it.scheduler.note_contention(ids, now.steady));
+                }
                 let locked = self.read_locked(keys).await?;
                 self.replace(keys, locked);
                 break;
@@ -264,7 +283,7 @@ impl Passes<'_> {
             if moving.len() <= 1 {
                 // Its last read lies between two passes over the others.
             } else if moving.len() * few <= keys.len() {
-                Box::pin(self.align(&moving)).await?;
+                Box::pin(self.align(&moving, Vec::new())).await?;
             } else {
                 still.append(&mut moving);
                 back_off(self.handle, pass).await?;
