@@ -256,7 +256,7 @@ impl Homes {
             (Kind::Update, Some(id)) => SmallVec::from_slice(&[id]),
             _ => SmallVec::<[Id; 8]>::from_iter(names.map(|name| namer.id(name))),
         };
-        self.hosts_transactions.fetch_or(kind != Kind::Update, Relaxed);
+        self.hosts_transactions.fetch_or(kind == Kind::Transaction && hot.is_some(), Relaxed);
         self.with_state(|state| {
             state.sharer.has_followers |= hot.is_none() && kind == Kind::Transaction;
             state.host((&ids, kind), (user, hot), Instant::now());
@@ -281,7 +281,7 @@ impl Homes {
         if place > 0 && is_tied(clients.all[0].id(name)) { 0 } else { place }
     }
 
-    /// Whether it has run another gateway's transaction since the last call.
+    /// Whether it has run another gateway's transaction on a hot key since the last call.
     pub(crate) fn has_hosted_transactions(&self) -> bool {
         self.hosts_transactions.swap(false, Relaxed)
     }
