@@ -13,7 +13,7 @@ use quorate_net::http::Probe as _;
 use quorate_protocol::wire::write_frame;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::coop::unconstrained;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 use tokio_util::task::TaskTracker;
@@ -35,6 +35,9 @@ use crate::store::{Operation, Queue, Store};
 const HANDSHAKES: usize = 32;
 /// A link ends once its origin has owed an answer for so many ticks. One that was only paused keeps its homes.
 const LONGEST_PAUSE: u32 = 256;
+/// How often a link announces hot keys, and looks whether it may end. A long timeout must delay neither, since a key has
+/// two homes until its origins have the news.
+const BEAT: Duration = Duration::from_millis(60);
 
 pub(crate) struct Agent {
     pub(crate) homes: Arc<Homes>,
@@ -80,6 +83,8 @@ impl Agent {
         let mut asked = VecDeque::<(Option<oneshot::Sender<bool>>, u32)>::new();
         let mut patience = Patience::FOR_ORIGIN;
         let (mut ticks, mut tick, mut news_told) = (settings.ticks(), 0_u32, 0);
+        let mut beats = interval(BEAT);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut own = self.homes.share.subscribe();
         let first = Some(*own.borrow_and_update()).filter(|it| *it != Share::ALL);
         first.into_iter().for_each(|it| write_frame(&mut pipe.output, &Response::Share(it)));
@@ -88,8 +93,8 @@ impl Agent {
             let share = *own.borrow_and_update();
             Some((share, own))
         }));
-        // For how many ticks it has been stopping with no job. Jobs that were on their way have come by the third.
-        let mut idle_ticks = 0;
+        // For how many beats it has been stopping with no job. Jobs that were on their way have come by the third.
+        let mut idle_beats = 0;
         write_frame(&mut pipe.output, &Response::Hello(settings.nonce));
         let turn = |cx: &mut Context| {
             // The queue takes up new clients only when it is polled, so no get of this turn runs on them.
@@ -126,12 +131,6 @@ impl Agent {
                 tick = tick.wrapping_add(1);
                 if !self.probe.is_stopping() {
                     self.probe.ready().map_err(io::Error::other)?;
-                } else if !jobs.is_empty() {
-                    idle_ticks = 0;
-                } else if idle_ticks < 2 {
-                    idle_ticks += 1;
-                } else {
-                    return Poll::Ready(Ok(()));
                 }
                 let age = |it: Option<&(_, u32)>| it.map_or(0, |it| tick.wrapping_sub(it.1));
                 patience.tick();
@@ -141,6 +140,13 @@ impl Agent {
                     // The origin holds up every write that is merged with its own.
                     (questions, unasked) = mpsc::unbounded_channel();
                     asked.iter_mut().for_each(|(answer, _)| *answer = None);
+                }
+            }
+            while beats.poll_tick(cx).is_ready() {
+                let is_idle = self.probe.is_stopping() && jobs.is_empty();
+                idle_beats = if is_idle { idle_beats + 1 } else { 0 };
+                if idle_beats == 3 {
+                    return Poll::Ready(Ok(()));
                 }
                 let news = self.homes.with_hot(|keys| keys.news(&mut news_told));
                 if !news.is_empty() {

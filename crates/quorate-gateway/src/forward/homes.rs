@@ -328,8 +328,6 @@ impl Homes {
             ticks.tick().await;
             let awake = self.settings.client().time_awake();
             let map = self.settings.clients.borrow().newest_map();
-            // This dials the home of the transactions, which may have keys to tie.
-            self.home_of(Target::Transactions);
             let (State { sharer, routes, .. }, now) = (&mut *self.state(), Instant::now());
             // Gateways that went by different maps would contend for the keys that have moved.
             routes.iter_mut().for_each(|routes| routes.map = map.clone());
@@ -400,6 +398,8 @@ impl Homes {
         let routes = Routes { namer, map, gateways: gateways.collect() };
         self.state().routes = Some(routes);
         self.others.store(links.len(), Relaxed);
+        // This dials the home of the transactions, which may have keys to tie.
+        self.home_of(Target::Transactions);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -323,10 +323,8 @@ async fn a_busy_home_keeps_large_transactions_if_their_keys_recur_and_the_others
 #[tokio::test]
 async fn an_update_goes_to_the_home_of_the_transactions_while_that_announces_its_key() {
     let (mut scene, _kept) = Scene::new().await;
-    let (homes, address) = (scene.homes.clone(), ([127, 0, 0, 1], 1).into());
+    let homes = scene.homes.clone();
     let goes = || homes.route([&Bytes::from("k")].into_iter(), Kind::Update).is_some();
-    // The first tick is due at once, and the second is not.
-    _ = timeout(homes.settings.tick() / 2, homes.clone().keep_up(address)).await;
     let mut home = scene.home().await;
     assert!(!goes(), "an update takes its turn among so few gateways");
 
