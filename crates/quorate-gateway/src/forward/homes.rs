@@ -44,12 +44,10 @@ const FOLLOWED: u32 = 8;
 const BATCH: usize = 256;
 /// All gateways together send a home no more followers than this at a time.
 const FOLLOWERS: usize = 2048;
-/// A transaction of more keys than this is *large*. Those are counted apart, and count as hot where others would follow.
-/// They meet each other at other keys each time, so the keys that are known to be hot don't foretell it.
+/// A transaction of more keys than this is *large*. Those meet each other at other keys each time, so the keys that are
+/// known to be hot don't foretell it. So they count as hot while one has lately had a hot key, and the small
+/// ones do too while they would follow those.
 const LARGE: usize = 64;
-/// The [`State::recent`] of a gateway that has just met a rival. A large transaction that waited at its origin first
-/// would hold up the home's.
-const AT_FIRST: [u64; 2] = [0, u64::MAX];
 /// The groups are dealt from this place in the roster on.
 const FOR_TRANSACTIONS: usize = 3;
 
@@ -71,8 +69,11 @@ pub(crate) struct Homes {
 struct State {
     hot: HotKeys,
     routes: Option<Routes>,
-    /// A bit for each of the last 64 small transactions, which is set if that had a hot key. The same for large ones.
-    recent: [u64; 2],
+    /// A bit for each of the last 64 transactions, which is set if that had a hot key.
+    recent: u64,
+    /// The same for those that were large too. All are set at the first large one after the gateway has met a rival,
+    /// since one that waited at its origin first would hold up the home's.
+    recent_large: Option<u64>,
     sharer: Sharer,
 }
 
@@ -152,10 +153,13 @@ impl State {
     fn lead_transaction(&mut self, ids: &[Id], now: Instant) -> Option<(Id, bool)> {
         let hot = ids.iter().find(|id| self.hot.get_if_hot(**id, now).is_some());
         let is_large = ids.len() > LARGE;
-        let recent = &mut self.recent[usize::from(is_large)];
-        *recent = *recent << 1 | u64::from(hot.is_some());
-        let leader = hot.or(ids.iter().max().filter(|_| recent.count_ones() >= FOLLOWED))?;
-        Some((*leader, hot.is_some() || is_large))
+        self.recent = self.recent << 1 | u64::from(hot.is_some());
+        let large = self.recent_large.or(is_large.then_some(u64::MAX));
+        self.recent_large = large.map(|bits| bits << 1 | u64::from(is_large && hot.is_some()));
+        let least = if is_large { 1 } else { FOLLOWED };
+        let is_hot = hot.is_some() || self.recent_large.is_some_and(|it| it.count_ones() >= least);
+        let goes = is_hot || !is_large && self.recent.count_ones() >= FOLLOWED;
+        Some((*hot.or(ids.iter().max()).filter(|_| goes)?, is_hot))
     }
 
     fn home(&self, target: Target, follower: Option<Id>, now: Instant) -> Option<Arc<Link>> {
@@ -182,9 +186,9 @@ impl State {
 
 impl Homes {
     pub(crate) fn new(settings: Settings, registry: &mut Registry) -> Arc<Self> {
+        let (hot, routes, recent, recent_large) = Default::default();
         let sharer = Sharer::new(settings.tick() * Patience::FOR_HOME.least());
-        let state =
-            State { hot: HotKeys::default(), routes: None, recent: AT_FIRST, sharer }.into();
+        let state = State { hot, routes, recent, recent_large, sharer }.into();
         let (others, met_rival, hosts_transactions, share, resolver, links_up, sent, hosted) =
             Default::default();
         let homes = Self {
@@ -365,7 +369,7 @@ impl Homes {
                 () = roster::attend(&self.settings, address) => {}
             }
             self.others.store(0, Relaxed);
-            self.with_state(|state| (state.routes, state.recent) = (None, AT_FIRST));
+            self.with_state(|state| (state.routes, state.recent_large) = (None, None));
         }
     }
 

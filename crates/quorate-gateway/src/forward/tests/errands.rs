@@ -310,13 +310,14 @@ async fn a_busy_home_keeps_large_transactions_if_their_keys_recur_and_the_others
     let stays = |names: &&[Bytes]| route(names).is_some_and(|it| Arc::ptr_eq(&it.link, &busy));
     let beside_a_merchant = |names| route(&["k".into()]).and(route(names)).is_some();
     assert!(
-        !Vec::from_iter(names[..20_000].chunks(100).map(beside_a_merchant))[64..].contains(&true)
+        !Vec::from_iter(names[..20_000].chunks(100).map(beside_a_merchant))[32..].contains(&true)
     );
     for name in names[20_000..].iter().step_by(400) {
         let id = scene.homes.settings.client().id(name);
         scene.homes.with_hot(|hot| hot.mark(id, Instant::now() + PATIENCE));
     }
     assert!(names[20_000..].chunks(100).filter(stays).count() > 160);
+    assert!(names[..10].chunks(1).all(|small| stays(&small)), "they would meet the large ones");
 }
 
 /// The gateway has run no transaction on the key, and has sent nothing to their home.
