@@ -26,8 +26,6 @@ Independent testers, all models, showed these on the release's programs. The cau
 |---|---|---|
 | Starving merchant | A merged attempt waits for all of its payers' keys, and rivals always hold some, so a merchant loses 63 to 97% of its payments. Its home's thread also attracts other work: on dozens of busy gateways one got 146 of 1,200 a second | Once half of the keys are found, wait as long again, and go on without the lesser part. Shed only followers from a home, and move its own callers to another thread |
 | Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | Probably the cures above |
-| Wide `MGET`s | A read of over 16 keys locks them at its own gateway, so writers keep a quarter of their rate. A key's home also rests on each gateway's own history, so it can have two | Send every locking read home, and let the home announce its keys |
-| Homes | A home waits for consent for a quarter of its own timeout, and a dismissed write returns to it. Only the home applies the limit of 16 KiB, and a `SET` is shown no value. An origin never learns that a script is slow there. A link that has never failed takes jobs while it dials | Run a write at its own gateway once its home has failed it |
 | Scripts' missing keys | A run is shown an undeclared key as absent, and a missing page's elements as empty. A script that raises an error on that finds one more in each run | Fetch more with each run |
 | Similar strings | Lua 5.1.5 hashes 32 bytes of a string, so the time grows with the square of their count | Hash every byte, as Redis does |
 | Slow `DEL`s | Values are read in waves of 4 MiB, one after another, so 120 MiB take over 30 rounds | Let those waves overlap |
