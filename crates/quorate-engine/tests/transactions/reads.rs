@@ -272,7 +272,7 @@ fn a_locker_reads_only_the_busy_keys_and_the_others_must_hold_still_around_that(
     assert!(seen[3..].iter().all(|it| it.content.is_none()));
 
     // The next one knows which keys are busy, although they now hold still.
-    world.wait(read(&world)).unwrap();
+    assert_eq!(world.wait(read(&world)).unwrap()[2].content, Some(Content::string(vec![1])));
     let asked = Vec::from_iter(asked.lock().unwrap().drain(..).map(|it| it.0));
     assert_eq!(asked, ["ab", "ablate", "ab"].map(str::as_bytes));
 }
