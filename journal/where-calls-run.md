@@ -50,3 +50,35 @@ A large transaction goes home while one of its gateway's last 64 was large and h
 | News can go with a link's ticks | With a long timeout those are seconds apart, and the key has two homes meanwhile |
 
 Those waves of 100 keys still leave and return twice in their first 15 s, until enough keys are known to recur.
+
+## A busy home
+
+A home halves its share of the followers at each review that finds its thread awake for three quarters of the time, and keeps every hot key. Time awake replaced two signals: CPU time, which a machine that loses half of its time never shows, and the count of slow writes.
+The home of the hot transactions also gives all single-key calls to a helper once its thread is awake for 60% of the time.
+
+The load was 20,000 calls of the wallet mix a second, with 2,640 transfers between customers and 360 to one merchant, through four gateways, on one group at f = 1 with a liar. That overloads the machine. Each row is one run, before the engine's bounded wait for keys.
+
+| Build | The merchant's payments served, a second | Failed, with the warm-up |
+|---|---|---|
+| Before | 238 | 1,238 |
+| It keeps hot keys, and goes by CPU time | 286 | 684 |
+| The same, by time awake | 193 | 1,334 |
+| **The same, and its own callers move** | 353 | 656, and none in the last 4 s |
+
+At 60% of that machine's saturation, the runs differed more than the builds. The last build failed 0, 0, 0, 26 and 48 of the merchant's payments in five runs, the second 0, 0 and 41, and the old one none in one run. Each burst lasted a second or two, and hit the other transfers too.
+On twelve groups at f = 1, 48 replicas used up the cores, and a payment took 700 ms at 60% with the old build. It failed 140 there. **The target of no failed payment on twelve groups is not shown.**
+
+A first version took any gateway that ran a follower for a home. On twelve groups all four then opened a helper, and the median get went from 131 to 292 ms. Only the home of hot transactions now does.
+Dealing a helper's shares by group was not built, since it needs each key's id on the connection's thread.
+
+A home was killed under 600 payments a second at f = 3, with three liars. The other gateways then failed 0 to 45 payments in five runs, and the longest took 1 to 1.7 s. Those were not traced. Payments also failed in those runs with no fault, so the host's share may be the cause.
+
+## Beside a gateway of 0.5.0
+
+The wire is the same. With four gateways of each release, writers beside reads of two keys kept 104% of their rate, and 12 of 500 reads failed. But a key can have two homes, as before, until all are upgraded.
+
+- An old gateway locks wide reads for itself, and sends a key's updates by its own history.
+- An old gateway sends hot keys past a new home that has left followers.
+- An old home of the transactions renews a key for updates alone. New gateways then keep sending those there.
+
+The last two are from reading.
