@@ -24,7 +24,8 @@ Independent testers, all models, showed these on the release's programs. The cau
 
 | | Bug | A likely cure |
 |---|---|---|
-| Starving merchant | A merged attempt waits for all of its payers' keys, and rivals always hold some, so a merchant loses 63 to 97% of its payments. Its home's thread also attracts other work: on dozens of busy gateways one got 146 of 1,200 a second | Once half of the keys are found, wait as long again, and go on without the lesser part. Shed only followers from a home, and move its own callers to another thread |
+| Starving merchant | Beside saturating payments among its customers, a merchant lost 64% of its own where they lost 44%. At 60% of saturation some still failed in bursts, on cores that lost half of their time. On dozens of busy gateways 0.5.0 served 146 of 1,200 a second | [The changes of routing](where-calls-run.md#a-busy-home) have yet to be measured on quiet cores or many machines |
+| Slow scripts at a home | All callers of one gateway share one connection's workers there. A home [declines only followers](bugs/home-fails-what-its-origin-could-run.md) whose scripts are slow | Give each of an origin's callers workers of its own |
 | Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | Probably the cures above |
 | Scripts' missing keys | A run is shown an undeclared key as absent, and a missing page's elements as empty. A script that raises an error on that finds one more in each run | Fetch more with each run |
 | Similar strings | Lua 5.1.5 hashes 32 bytes of a string, so the time grows with the square of their count | Hash every byte, as Redis does |
@@ -95,6 +96,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 ## Seen once or twice, with no script
 
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
+- On cores that lost half of their time, up to 72% of the `MGET`s of eight keys that 5,000 callers wrote [timed out at their home](where-calls-run.md#wide-reads).
 - Some commands took 2.8 to 3.4 s. [Documented waits](crowds.md#commands-that-outlast-their-timeout) probably explain it.
 - Crowds whose `ERASE` was carried still had 8 and 24 writes refused, which was not traced.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).

@@ -68,6 +68,8 @@ The load was 20,000 calls of the wallet mix a second, with 2,640 transfers betwe
 At 60% of that machine's saturation, the runs differed more than the builds. The last build failed 0, 0, 0, 26 and 48 of the merchant's payments in five runs, the second 0, 0 and 41, and the old one none in one run. Each burst lasted a second or two, and hit the other transfers too.
 On twelve groups at f = 1, 48 replicas used up the cores, and a payment took 700 ms at 60% with the old build. It failed 140 there. **The target of no failed payment on twelve groups is not shown.**
 
+Payments to Zipf merchants through two gateways made 1,181 a second and 398 a CPU-second, beside 941 and 425 before. Those are single runs, and the new one also has the engine's bounded wait.
+
 A first version took any gateway that ran a follower for a home. On twelve groups all four then opened a helper, and the median get went from 131 to 292 ms. Only the home of hot transactions now does.
 Dealing a helper's shares by group was not built, since it needs each key's id on the connection's thread.
 
