@@ -10,12 +10,13 @@
 | A value that was due made all members wait until it could be deleted | If its members are the lesser part, they wait for that outside the scheduler |
 | A wave's spared keys were validated after that wait, by when more had expired | It locks the keys that are due before the validation |
 | A key that was only read, and was due, held up its attempt for five rounds or failed the validation | Its members leave, and lock it in their next attempt |
+| Every key of a wave counted as sharing its deadline, so each attempt waited 100 ms for one | A gateway's own wave of commands with one key each marks none |
 | A snapshot made three passes that could not agree, each of which waited for expired keys | A wave's snapshot gives up after a pass if two values are due during the next |
 
 **A second bug lay under it.** On slow cores the tester's pipelines failed with no expiry too, in 0.5.0 as well. Waves of up to 32 reads ran side by side and left those keys unlocked, so a quarter of the attempts failed the validation because of another wave of the same gateway.
 A wave that meets another transaction of its client now prepares all of its keys, and so is merged with it.
 
-**Tests.** Those of `expiring.rs`, and `waves_that_share_keys_do_not_fail_each_others_validations`. The testers' scripts are in `tests/known-issues/fixed`.
+**Tests.** Those of `expiring.rs`, and `waves_that_share_keys_do_not_fail_each_others_validations`. The mutant is `wave-parts-a-transactions-keys`. The testers' scripts are in `tests/known-issues/fixed`.
 
 **Cost.** A transaction with several deadlines no longer finds a value in the last three rounds of its life, and waits for it to expire. Before, that was so only from its second try.
 

@@ -191,6 +191,13 @@ impl Transaction {
         self.keys.iter_mut().for_each(|key| key.is_locked = true);
     }
 
+    /// Has it lock the keys of the scripts that have turned out to write.
+    pub(crate) fn lock_likely_writes(&mut self) {
+        let writers = self.scripts().filter(|eval| eval.is_likely_to_write());
+        let places = Vec::from_iter(writers.flat_map(Eval::keys).map(|name| self.places[name]));
+        places.into_iter().for_each(|place| self.keys[place].is_locked = true);
+    }
+
     /// Whether its first run locks any key.
     pub(crate) fn locks(&self) -> bool {
         self.keys.iter().any(|key| key.is_locked)
@@ -205,6 +212,17 @@ impl Transaction {
     /// Whether it has the commands of several requests.
     pub(crate) fn is_combined(&self) -> bool {
         self.is_merged || !self.carried.is_empty()
+    }
+
+    /// Whether it is a wave of commands that each have one key. A home is not told whether a wave has an `EXEC`.
+    pub(crate) fn has_separate_keys(&self) -> bool {
+        let has_one = |command: &Command| match command {
+            Command::Data(places, _) => places.len() == 1,
+            Command::Script(_) => false,
+            Command::Answered(_) => true,
+        };
+        let is_guest = matches!(self.order, Some((Judge::Guest(_), _)));
+        self.is_merged && !is_guest && !self.has_exec && self.commands.iter().all(has_one)
     }
 
     /// How much its keys may hold.
@@ -574,4 +592,20 @@ impl Transaction {
         self.payload += FRAMING + bytes;
         self.commands.push(command);
     }
+}
+
+#[test]
+fn only_the_keys_of_separate_commands_may_expire_apart() {
+    let are_separate = |line: &'static str, is_bare| {
+        let words = Vec::from_iter(line.split(' ').map(Bytes::from));
+        let command = quorate_commands::parse(&words, 0).unwrap();
+        let own =
+            Transaction { is_bare, ..Transaction::bare(&command.keys, command.effect).unwrap() };
+        let mut wave = Transaction::for_merging(false, usize::MAX);
+        assert!(!own.has_separate_keys() && wave.absorb(&own));
+        wave.has_separate_keys()
+    };
+    assert!(are_separate("set a 1 px 9", true));
+    assert!(!are_separate("set a 1 px 9", false), "it is in an EXEC");
+    assert!(!are_separate("copy a b", true));
 }

@@ -93,6 +93,8 @@ pub(super) struct Terms {
     pub(super) has_priority: bool,
     /// Whether the caller has merged its commands into them, and tries fewer after a refusal.
     pub(super) is_divisible: bool,
+    /// Whether each of those commands has one key, so that no two keys must expire together.
+    pub(super) has_separate_keys: bool,
     pub(super) wants_certificates: bool,
     /// Whether their functions run before any other has written, so that each key has a public version.
     pub(super) goes_first: bool,
@@ -105,6 +107,7 @@ impl Default for Terms {
             expected: None,
             has_priority: false,
             is_divisible: false,
+            has_separate_keys: false,
             wants_certificates: true,
             goes_first: false,
         }
@@ -160,6 +163,12 @@ impl Spawner {
     #[must_use]
     pub fn divisible(self, are_divisible: bool) -> Self {
         Self { terms: Terms { is_divisible: are_divisible, ..self.terms }, ..self }
+    }
+
+    /// The same, whose transactions' keys need not expire together if they `are_separate`.
+    #[must_use]
+    pub fn of_separate_keys(self, are_separate: bool) -> Self {
+        Self { terms: Terms { has_separate_keys: are_separate, ..self.terms }, ..self }
     }
 
     /// Waits for `room`, and fails as overloaded at `deadline`.

@@ -88,11 +88,12 @@ impl Attempt {
     /// An attempt whose entry is in the record `opened`. The keys that are `locked` are in order, and
     /// it only reads those that are `unlocked`.
     /// `own_deadline` is the earliest among the values that one command wrote and a later one read as live.
+    /// Its keys need not expire together if they `are_separate`.
     pub fn new(
         (id, opened): (AttemptId, &StatusCopy),
         locked: Vec<(Id, Prepared)>,
         unlocked: Vec<Premise>,
-        own_deadline: Option<Micros>,
+        (own_deadline, are_separate): (Option<Micros>, bool),
     ) -> Self {
         let entry = opened.status.entry(id.serial).expect("its entry is saved");
         let is_listed = |(key, _): &(Id, _)| entry.keys.binary_search(key).is_ok();
@@ -100,8 +101,10 @@ impl Attempt {
         assert!(locked.is_sorted_by(|a, b| a.0 < b.0), "they are searched");
         let live = locked.iter().filter(|(_, it)| it.is_live);
         let deadline = live.filter_map(|(_, it)| it.version.deadline()).chain(own_deadline).min();
-        let (is_within_limit, has_several) =
-            (locked.iter().all(|(_, it)| it.ballot <= entry.limit), locked.len() > 1);
+        let (is_within_limit, has_several) = (
+            locked.iter().all(|(_, it)| it.ballot <= entry.limit),
+            locked.len() > 1 && !are_separate,
+        );
         let lock = |(key, Prepared { ballot, version, is_live, change }): (Id, Prepared)| {
             let changed = change.map(|change| version.changed(ballot, change));
             let mut new = changed.unwrap_or_else(|| version.kept(is_live));

@@ -31,7 +31,7 @@ fn locking(ballot: u64, own_deadline: Option<u64>) -> Attempt {
             let version = value(10, "old", Some(deadline));
             (key, Prepared { ballot: at(ballot), version, is_live: change.is_some(), change })
         });
-    Attempt::new((ID, &listed(Open)), locked.into(), vec![z(1).premise()], own_deadline)
+    Attempt::new((ID, &listed(Open)), locked.into(), vec![z(1).premise()], (own_deadline, false))
 }
 
 fn validated(own_deadline: Option<u64>, later: Option<Seen>, now: u64) -> Attempt {

@@ -209,8 +209,12 @@ impl Client<'_> {
             locked.insert(key, Prepared { change, ..prepared });
         }
         let read = self.get(RATE, Reader::new).await.expect("nothing locks the rate");
-        let mut attempt =
-            Attempt::new((id, &opened), Vec::from_iter(locked), vec![read.premise()], None);
+        let mut attempt = Attempt::new(
+            (id, &opened),
+            Vec::from_iter(locked),
+            vec![read.premise()],
+            (None, false),
+        );
         let (moves, rate, mut has_sent_commit) =
             ([moves[0], moves[1]], number(&read.version), false);
         let resolution = loop {

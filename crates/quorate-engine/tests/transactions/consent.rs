@@ -121,7 +121,7 @@ fn an_attempt_that_has_asked_leaves_a_receipt_even_if_it_sent_no_intent() {
     let serial = status.open(origin, (SECOND, PATIENCE), Vec::new()).ok().unwrap().serial;
     let id = AttemptId { namespace: Namespace(Default::default()), record: 0, serial };
     let opened = StatusCopy { origin, status: status.clone().into() };
-    let mut attempt = Attempt::new((id, &opened), Default::default(), Vec::new(), None);
+    let mut attempt = Attempt::new((id, &opened), Default::default(), Vec::new(), (None, false));
     attempt.disclosed();
     attempt.give_up();
     let mut cleanup = attempt.cleanup().unwrap();

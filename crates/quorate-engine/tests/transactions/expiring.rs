@@ -1,4 +1,4 @@
-//! Attempts whose keys keep expiring take little longer than others. A round takes 40 ms.
+//! Attempts whose keys keep expiring take little longer than others.
 
 use quorate_engine::composite::{Declared, PATIENCE, Spawner};
 use quorate_engine::envelope::Content;
@@ -6,7 +6,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use crate::world::{World, declare};
 
-/// A client whose keys from `k0` on expire `apart`, beginning now.
+/// A client whose keys from `k0` on expire `apart`, beginning now. A round takes 40 ms.
 fn expiring(keys: u64, apart: Micros) -> (World, Spawner, Vec<Declared>) {
     let mut world = World::new();
     world.round_trip = 40 * MILLISECOND;
@@ -59,4 +59,20 @@ fn a_wave_reads_keys_that_keep_expiring_in_two_tries() {
     let live = world.wait(client.transact_declared(world.deadline(), keys, count));
     let (expired, took) = (300 - live.unwrap().unwrap().value, world.time - began);
     assert!(expired * 10 * MILLISECOND <= took && took <= SECOND, "{expired} in {took}");
+}
+
+/// A wave need not wait for every right clock to pass a deadline that no two keys share.
+#[test]
+fn separate_keys_expire_at_once_unless_they_are_merged_with_others() {
+    for is_merged in [false, true] {
+        let mut world = World::new();
+        let (client, deadline) = (world.client(true, PATIENCE), world.time + SECOND);
+        let waves = client.clone().of_separate_keys(true);
+        let other = is_merged.then(|| world.set(&client, "a c", (1, Some(deadline))));
+        world.wait(world.set(&waves, "a b", (2, Some(deadline)))).unwrap();
+        other.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+        world.pass(deadline - world.time);
+        let (ended, rounds) = world.count_rounds(world.set(&waves, "a b", (3, None)));
+        assert!(ended.is_ok() && (rounds >= 100) == is_merged, "{is_merged}: {rounds}");
+    }
 }

@@ -139,7 +139,7 @@ impl Errand {
 
     /// Runs a transaction here, and recalls it if it waits for a key that has turned out to have a home. The
     /// first transactions of a crowd would otherwise take turns until their timeouts.
-    async fn stay(self, homes: Arc<Homes>, latest: Instant) -> Result<Found, Self> {
+    async fn stay(mut self, homes: Arc<Homes>, latest: Instant) -> Result<Found, Self> {
         let Operation::Call(Call::Transact(transaction), room) = &self.operation else {
             return Err(self);
         };
@@ -154,13 +154,11 @@ impl Errand {
             room.another()
         ));
         let (timeout, mut moved) = (homes.settings.timeout, None);
-        while moved.is_none() && Instant::now() + timeout / 2 < self.deadline {
+        while moved.is_none() && Instant::now() + timeout / 3 < self.deadline {
             if let Ok(found) = timeout_at(Instant::now() + timeout / 8, &mut run).await {
                 return Ok(found);
             }
-            moved = self
-                .route(&homes)
-                .filter(|route| route.hot.is_some() && transaction.pack().is_some());
+            moved = self.route(&homes).filter(|route| route.hot.is_some() && self.can_go_home());
         }
         let Some(route) = moved else { return Ok(run.await) };
         recall.cancel();
@@ -171,6 +169,15 @@ impl Errand {
             },
             found => Ok(found),
         }
+    }
+
+    /// A script's first calls begin before anything is known of it, and so lock no key.
+    fn can_go_home(&mut self) -> bool {
+        let Operation::Call(Call::Transact(transaction), _) = &mut self.operation else {
+            return false;
+        };
+        transaction.lock_likely_writes();
+        transaction.pack().is_some()
     }
 
     fn route(&self, homes: &Homes) -> Option<Route> {

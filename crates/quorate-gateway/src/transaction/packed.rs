@@ -11,7 +11,7 @@ use crate::judge::Judge;
 use crate::limits::SETTLES_AT_ONCE;
 use crate::order::{Reach, Received};
 use crate::reading::Reading;
-use crate::scripts::{PackedEval, Scripts};
+use crate::scripts::{Eval, PackedEval, Scripts};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Packed {
@@ -44,7 +44,7 @@ impl<S> Command<S> {
 }
 
 impl Transaction {
-    /// It is `None` for one that must run here: a barrier needs its connection's lanes, a slow script would
+    /// It is `None` for one that must run here: a script that may stray needs its connection's lanes, a slow script would
     /// hold up the home, and one that locks nothing gains nothing there. Nor could a home that runs out of
     /// time say which of many keys it has settled.
     pub(crate) fn pack(&self) -> Option<Packed> {
@@ -52,7 +52,8 @@ impl Transaction {
             return None;
         }
         let declared = self.declare().filter(|keys| keys.iter().any(|key| key.may_write));
-        let keys = self.keys.iter().zip(declared.filter(|_| self.taken.is_none())?);
+        let may_stray = self.taken.is_some() && self.scripts().any(Eval::is_likely_to_stray);
+        let keys = self.keys.iter().zip(declared.filter(|_| !may_stray)?);
         let commands = self.commands.iter().map(|it| it.clone().convert(|eval| eval.pack()));
         Some(Packed {
             keys: keys.map(|(key, declared)| key.with(declared.required)).collect(),
@@ -99,4 +100,24 @@ impl Packed {
             ..Transaction::default()
         })
     }
+}
+
+#[test]
+fn a_scripts_first_call_can_go_home_once_it_has_written_only_its_own_keys() {
+    let mut eval = Scripts::default().calling("time", &[]);
+    (eval.invocation.keys, eval.is_read_only) = (vec!["a".into(), "b".into()], false);
+    let habits = eval.habits.clone();
+    [&habits.has_run, &habits.writes].into_iter().for_each(|it| it.set(false));
+    let mut transaction = Transaction::of_script(eval).unwrap();
+    let (write, questions) =
+        (crate::order::Write::SAMPLE, tokio::sync::mpsc::unbounded_channel().0);
+    let judge = Judge::Guest(crate::guest::Guest::new(0, write, questions));
+    transaction.order = Some((judge, Received::default()));
+    transaction.taken = Some(Arc::new(|_| false));
+    let verdicts = [&habits.writes, &habits.has_run, &habits.strays].map(|habit| {
+        habit.set(true);
+        transaction.lock_likely_writes();
+        transaction.pack().is_some()
+    });
+    assert_eq!(verdicts, [false, true, false]);
 }

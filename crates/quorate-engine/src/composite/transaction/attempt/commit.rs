@@ -187,7 +187,8 @@ impl Owner {
                 Prepared { ballot, version, is_live: found.is_live, change: change.take() },
             ));
         }
-        Attempt::new((id, opened), locked, unlocked, self.deadlines.own)
+        let are_separate = self.members.iter().all(|(member, _)| member.terms.has_separate_keys);
+        Attempt::new((id, opened), locked, unlocked, (self.deadlines.own, are_separate))
     }
 
     /// Checks the attempt's premises, now that every intent is saved.

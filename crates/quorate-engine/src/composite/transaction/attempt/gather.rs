@@ -106,43 +106,51 @@ impl Owner {
         Ok(*self.deadlines.cutoff.insert(times.later + self.lead()))
     }
 
-    /// Takes the prepared values that are due for absent. If one can't be deleted yet, its members wait for that
-    /// alone if they are the lesser part. Otherwise the commit waits, unless the clocks are far apart.
+    /// Takes the prepared values that are due for absent. The commit waits until they can be deleted, unless the clocks
+    /// are far apart.
     pub(super) async fn judge_deadlines(&mut self) {
         let Some(timed) = self.keys().iter().find(|it| it.is_timed()).map(|key| key.id) else {
             return;
         };
         let cutoff = self.cutoff(timed).await;
-        let (earlier, mut doubted, mut unlocked) = (self.deadlines.earlier, Vec::new(), Vec::new());
+        let (handle, earlier) = (&self.handle, self.deadlines.earlier);
         let longest = earlier + CLOCK_AGREEMENT * 3 / 2 + self.lead();
+        let left_out = cutoff.as_ref().map(|cutoff| self.few_expiring(*cutoff)).unwrap_or_default();
         for key in self.turns.keys_mut().all.iter_mut().filter(|key| key.is_timed()) {
             let found = key.found.as_mut().expect("it has a deadline");
-            match (&cutoff, found.prepare.is_some()) {
-                (Err(error), true) => key.fault = Some(Box::new(error.clone().into())),
-                (Err(_), false) => {}
-                (&Ok(cutoff), _) if found.version.deadline() > Some(cutoff) => {}
+            let from = found.version.deletable_from().expect("it has a deadline");
+            let expiring = || Halt::Expiring(handle.now().steady + (from - earlier));
+            let fault = match (&cutoff, found.prepare.is_some()) {
+                (Err(error), true) => error.clone().into(),
+                (Err(_), false) => continue,
+                _ if left_out.binary_search(&key.id).is_ok() => expiring(),
+                (&Ok(cutoff), _) if found.version.deadline() > Some(cutoff) => continue,
+                // It can't be taken for absent, and would fail the validation.
+                (Ok(_), false) => Halt::must_lock(handle, key.id),
+                (Ok(_), true) if from > longest => expiring(),
                 (Ok(_), true) => {
                     found.is_live = false;
-                    let from = found.version.deletable_from().filter(|from| *from > earlier);
-                    doubted.extend(from.map(|from| (from, key.id)));
+                    let awaited = (from > earlier).then_some((from, key.id));
+                    self.deadlines.awaited = self.deadlines.awaited.max(awaited);
+                    continue;
                 }
-                (Ok(_), false) => unlocked.push(key.id),
-            }
+            };
+            key.fault = Some(fault.into());
         }
-        // A key that is not prepared can't be taken for absent, and would fail the validation.
-        for id in unlocked {
-            self.turns.keys_mut()[&id].fault = Some(Halt::must_lock(&self.handle, id).into());
-        }
-        let ids = Vec::from_iter(doubted.iter().map(|it| it.1));
-        // A member whose many keys keep expiring would otherwise be left out each time.
-        let go_alone = self.lesser_part(&ids) == Some(0);
-        for (from, id) in doubted {
-            if go_alone || from > longest {
-                let halt = Halt::Expiring(self.handle.now().steady + (from - earlier));
-                self.turns.keys_mut()[&id].fault = Some(halt.into());
-            } else {
-                self.deadlines.awaited = self.deadlines.awaited.max(Some((from, id)));
-            }
-        }
+    }
+
+    /// The keys that may expire before they are locked, or can't be deleted yet, if their members are the lesser part.
+    /// Those wait alone, but only once, or one whose many keys keep expiring would be left out each time.
+    fn few_expiring(&self, cutoff: Micros) -> Vec<Id> {
+        // The more keys it has, the longer it has taken to prepare them, and will to lock them.
+        let locked = cutoff + (self.handle.now().steady - self.began.steady).min(self.patience());
+        let is_expiring = |key: &&Key| {
+            let version = || &key.found().version;
+            key.is_timed()
+                && version().deadline() <= Some(locked)
+                && version().deletable_from() > Some(self.deadlines.earlier)
+        };
+        let keys = Vec::from_iter(self.keys().iter().filter(is_expiring).map(|key| key.id));
+        if self.lesser_part(&keys) == Some(0) { keys } else { Vec::new() }
     }
 }
