@@ -33,7 +33,7 @@ The journal blamed huge pages, and so did I. With them off the stage still faile
 | The log kept its 128 MiB of slack for good, which was 61 to 69 MiB with ordered pipelines | The stage's bound on the disk | That slack is at most four times the last 20 s of writes |
 | A shrinking index kept its headroom, and had 148 KiB where 116 were allowed | The stage's bound on the index | It takes none under half of its greatest size |
 
-Huge pages stay on for a busy process. A quiet one turns them off, since the kernel otherwise fills the purged holes again: one idle replica grew from 156 to 183 MiB in 24 s.
+Huge pages stay on for a busy process. A quiet one [that has given memory back](cost-of-ordered-gets.md#the-loss-was-huge-pages) turns them off, since the kernel otherwise fills the purged holes again: one idle replica grew from 156 to 183 MiB in 24 s.
 
 | The fullest of seven replicas | At first | Under load | Afterwards | Allowed |
 |---|---|---|---|---|

@@ -37,7 +37,7 @@ Both fixes had guessed what a failed command read, from whether it may write and
 | Always hold every key | Sound, but a lock's release or a counter that fails would close a shared connection |
 | Hold every key, unless its source shows that it reads only `KEYS` | Chosen. The test of the source admits one form of read, and takes all else for unsure |
 
-A quota is the one exception, since it refuses only a run that has ended. A full namespace therefore closes no connection for a known script.
+A script that calls only writes such as `INCR` holds nothing, as those commands would not. A quota is the one exception, since it refuses only a run that has ended. A full namespace therefore closes no connection for a known script.
 
 **The same kind elsewhere.** A write that returns or copies a value, such as `GETDEL`, `LPOP` or `COPY`, now holds its keys too. So does a read that never became a step: an `MGET` of over 16,384 keys or with a long name, and a read in a transaction that is too large. Its keys may not have been parsed, so it holds every key.
 My first version took an oversized `SET` for such a read, and also refused the writes *ahead* of it. An old test caught both. A failed listing holds nothing, since it shows no value. Nor does `NOSCRIPT` or `NOPERM`, which Redis gives too.

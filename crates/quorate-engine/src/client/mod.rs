@@ -211,6 +211,7 @@ impl<C: Cipher> Client<C> {
                     false => self.enqueue(Waiting { job, id, since: now.steady, deadline, work }),
                 }
             }
+            Operation::CheckAll(keys) => self.check_all(job, id, keys),
             Operation::Write(_) if !self.cx.may_write() => self.cx.jobs.fail(job, Cause::ReadOnly),
             Operation::Write(write) if is_admitted => {
                 self.admit_write(job, id, Some(write), growth)

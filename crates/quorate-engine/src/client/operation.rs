@@ -23,6 +23,9 @@ pub enum Operation {
     /// A get that may leave out the plaintext, for a caller that only compares the [source's](Success::source) fingerprint
     /// with an earlier one's.
     Check,
+    /// Check up to [`MAX_LOOKUP`](quorate_protocol::wire::MAX_LOOKUP) keys of one group in a lookup of their own, and say
+    /// which [still have](Success::unchanged) the writes with these fingerprints. That costs far less than a check of each.
+    CheckAll(Vec<(Id, Fingerprint)>),
     /// Read, and write directly after the write read, at most once.
     Write(Write),
     /// Call again the function for which the key's writes [wait](Decision::Pending). It ends at once.
@@ -313,6 +316,9 @@ pub struct Success {
     pub found: Option<Vec<u8>>,
     /// Present for a get or a peek.
     pub source: Option<Source>,
+    /// For each key of [`Operation::CheckAll`], whether a get would have found its write. Nothing is known of the other
+    /// keys, or of any if this is absent.
+    pub unchanged: Option<Box<[bool]>>,
     /// The result of [`Operation::Clock`]. A get has an earlier time from before its read and a later one from
     /// after it, unless the clocks leave room for doubt.
     pub times: Option<Times>,

@@ -98,6 +98,35 @@ fn perform_without_the_far(wired: &mut Wired, operation: Operation) -> Success {
     wired.finish(1).unwrap()
 }
 
+/// Member 1 has missed the later write of key 1, and the liar repeats the earlier one's fingerprint.
+#[test]
+fn a_liar_and_a_stale_member_make_no_key_of_a_column_unchanged() {
+    let (mut group, writer) = without_repair();
+    for item in [numbered(1), writes::item(id(2), ballot(1), vec![1])] {
+        (0..4).for_each(|member| assert!(write(&mut group, &writer, member, item.clone())));
+    }
+    let mut wired = reader(group);
+    let keys = [1, 2].map(|key| {
+        wired.submit(key, Operation::Check);
+        (id(key), wired.finish(key).unwrap().source.unwrap().rank.fingerprint)
+    });
+    let check = |wired: &mut Wired, keys: &[_]| {
+        perform_without_the_far(wired, Operation::CheckAll(keys.into())).unchanged.unwrap()
+    };
+    assert_eq!(*check(&mut wired, &keys), [true, true]);
+    assert_eq!(*check(&mut wired, &[(id(1), keys[1].1), keys[1]]), [false, true]);
+    for member in [FAR, 2, LIAR] {
+        assert!(write(&mut wired.group, &writer, member, numbered(2)));
+    }
+    lie(&mut wired, move |reply| {
+        if let Reply::Found { found, .. } = reply {
+            found.fingerprints.iter_mut().zip(keys).for_each(|(it, old)| *it = old.1);
+            found.open.clear();
+        }
+    });
+    assert_eq!(*check(&mut wired, &keys), [false, true]);
+}
+
 /// The later write has two accepts, so the next writer may pass over it.
 #[test]
 fn a_false_final_decides_no_write_for_a_get() {

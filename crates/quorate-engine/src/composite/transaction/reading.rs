@@ -33,6 +33,7 @@ use crate::transactions::version::{Body, Intent, Premise, Stamp, Version};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::wire::{MANY_READS, MAX_LOOKUP};
 
 /// How long a call waits before it looks again at a deadline that is in doubt.
 const CATCH_UP: Micros = 20 * MILLISECOND;
@@ -498,14 +499,35 @@ pub(super) async fn get_all<'a>(
     Ok(marked.into_iter().map(|it| it.expect("each has been read")).collect())
 }
 
-/// Whether each of these keys still has the write with this fingerprint. It fetches no value.
+/// Whether each of these keys is known still to have the write with this fingerprint. It fetches no value.
 pub(super) async fn check_all(
     handle: &Handle,
     keys: Vec<(Id, Fingerprint)>,
 ) -> Result<Vec<bool>, Error> {
-    let ids = Vec::from_iter(keys.iter().map(|it| it.0));
-    let holds = move |number: usize, read: Success| Ok(has_mark(&read, keys[number].1));
-    read_all(handle, ids.into_iter().map(|id| (id, Operation::Check)), holds).await
+    let mut groups = BTreeMap::<_, Vec<usize>>::new();
+    for (place, (id, _)) in keys.iter().enumerate() {
+        groups.entry(handle.group_of(id)).or_default().push(place);
+    }
+    // A few keys share a lookup with other callers' reads, which saves more.
+    let (columns, few): (Vec<_>, Vec<_>) =
+        groups.values().flat_map(|it| it.chunks(MAX_LOOKUP)).partition(|it| it.len() >= MANY_READS);
+    let start = |places: &&[usize]| {
+        let check = Operation::CheckAll(places.iter().map(|&place| keys[place]).collect());
+        handle.start(keys[places[0]].0, Operation::Admitted(check.into()))
+    };
+    let (started, few) = (Vec::from_iter(columns.iter().map(start)), few.concat());
+    let marks = Vec::from_iter(few.iter().map(|&place| keys[place].1));
+    let holds = move |number: usize, read: Success| Ok(has_mark(&read, marks[number]));
+    let checks = few.iter().map(|&place| (keys[place].0, Operation::Check));
+    let mut unchanged = vec![false; keys.len()];
+    let mut note = |places: &[usize], found: &[bool]| {
+        places.iter().zip(found).for_each(|(&place, holds)| unchanged[place] = *holds);
+    };
+    note(&few, &read_all(handle, checks, holds).await?);
+    for (places, column) in columns.into_iter().zip(started) {
+        note(places, &column.await?.unchanged.unwrap_or_default());
+    }
+    Ok(unchanged)
 }
 
 /// A linearizable read of the key with this id and name.

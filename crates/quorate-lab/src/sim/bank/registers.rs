@@ -113,7 +113,9 @@ pub enum Step<'a> {
 impl Running {
     pub fn next(&self) -> Step<'_> {
         match (&self.operation, &self.stage) {
-            (Operation::Get | Operation::Peek | Operation::Check, _) => Step::Get,
+            (Operation::Get | Operation::Peek | Operation::Check | Operation::CheckAll(_), _) => {
+                Step::Get
+            }
             (Operation::Clock(_), _) => Step::Clock,
             (_, Stage::Preparing) => Step::Prepare,
             (_, Stage::Sent(_, top, _)) => Step::Accept(top),
@@ -122,7 +124,7 @@ impl Running {
     }
 
     pub fn is_check(&self) -> bool {
-        matches!(self.operation, Operation::Check)
+        matches!(self.operation, Operation::Check | Operation::CheckAll(_))
     }
 
     /// The moment from which the clocks that it asks for may be.
@@ -325,6 +327,12 @@ impl Registers {
                     missing_under: top.plaintext.is_none().then_some(self.horizon),
                 });
                 success.found = top.plaintext.filter(|_| !running.is_check()).map(Vec::from);
+            }
+            Operation::CheckAll(ref keys) => {
+                let holds = |&(id, mark): &(Id, Fingerprint)| {
+                    self.top(id).hashed(id).is_some_and(|it| it.rank().fingerprint == mark)
+                };
+                success.unchanged = Some(keys.iter().map(holds).collect());
             }
             Operation::Clock(_) => _ = times.ok_or(SKEW)?,
             Operation::Wake => self.wake(running.writer, running.id),

@@ -6,6 +6,7 @@
 //! next lookup, since the write that split the members has most likely ended by then. Otherwise the key *leaves*
 //! the batch with the answers so far, and goes on alone.
 
+mod checks;
 mod verdicts;
 
 use std::collections::BTreeSet;
@@ -91,6 +92,8 @@ pub(crate) struct Lookup {
     /// The keys whose deferred values were refused, or found no room.
     refused: BTreeSet<usize>,
     inflow: Inflow,
+    /// Present if it only compares fingerprints.
+    checks: Option<checks::Checks>,
 }
 
 impl Lookup {
@@ -153,6 +156,7 @@ impl Lookup {
             follow_ups: None,
             refused: BTreeSet::new(),
             inflow: Inflow::default(),
+            checks: None,
         }
     }
 
@@ -388,12 +392,15 @@ impl Lookup {
         let deferred_until = give_up_at + 2 * ranking.deferral;
         let is_awaited = |place: &usize| now < give_up_at && round.members[*place].outstanding > 0;
         let awaits_all = self.is_widened || patience.is_some();
-        let awaited = if awaits_all { &ranking.places } else { ranking.trusted() }
+        let awaited: SmallVec<_> = if awaits_all { &ranking.places } else { ranking.trusted() }
             .iter()
             .copied()
             .filter(is_awaited)
             .collect();
         round.wake = if now < give_up_at { give_up_at } else { deferred_until };
+        if self.checks.is_some() {
+            return self.compare(cx, awaited.len());
+        }
         let faults = cx.faults();
         let senders = self.inflow.senders((self.sent.steady, now), cx.group(round.group), faults);
         if round.wake <= now && !senders.is_empty() {
