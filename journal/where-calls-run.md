@@ -19,7 +19,7 @@ In 0.5.0 each gateway chose a key's [home](homes.md) from its own history, and a
 | Send the busy keys if they are at most half | 200 of 500 failed. Each read made six passes before it left, and then lacked that time |
 | **Also lock at once if most keys of a pass have changed, and remember them for a second** | Chosen. 126 of 500 failed. A read is then two passes and one trip |
 
-The tester's script has 5,000 writers of eight keys. Beside 500 reads of 17 keys a second they kept 107% of their rate with no error. The old build kept 60%, and beside 20 reads of 1,000 keys failed 1,735 increments.
+The tester's script has 5,000 writers of eight keys. Beside 500 reads of 17 keys a second they kept 107% and 72% of their rate in two runs, and none of their increments failed. The old build kept 60%, and beside 20 reads of 1,000 keys failed 1,735 increments.
 That script's one process bounds the writers, at 7,000 a second. With four processes they made 16,000, and kept these parts of it. No increment failed, except in one run of three at 17 keys.
 
 | Keys, and reads a second | Writers kept | Reads failed |
@@ -50,6 +50,7 @@ A large transaction goes home while one of its gateway's last 64 was large and h
 | News can go with a link's ticks | With a long timeout those are seconds apart, and the key has two homes meanwhile |
 
 Those waves of 100 keys still leave and return twice in their first 15 s, until enough keys are known to recur.
+From a cold start at 30 ms and f = 1, 8,192 `SET`s in flight stayed at one home, and 17,000 to 33,000 failed in each of five runs of 6 s. The old build failed 23,000 and 45,000.
 
 ## A busy home
 
