@@ -25,3 +25,4 @@ The seeds 910000600 and 910000907 fail for liveness, as they do on 0.5.0.
 
 The tester's `MGET` of 8,000 balances passed in three of four runs, on the dev profile and four cores of a busy machine. It took 0.7 to 1.5 s there, and the run that failed lost one `MGET` and no payment.
 It failed all three runs beside other loads on the same cores, where payments took 0.6 s even before the first `MGET`.
+On the quick profile and eight cores, of which the host took 43%, three more runs failed 6, 3 and 2 of their nine `MGET`s, and no payment.

@@ -13,6 +13,10 @@
 
 **Tests.** `updates_and_transactions_of_one_key_do_not_wait_in_a_circle` and `an_attempt_does_not_wait_with_its_intents_for_a_rival_that_waits_at_those`. The tester's script is in `tests/known-issues/fixed`.
 
+The first version of the first test was a random load, which passed without the fix too. It now builds the circle step by step.
+
+**What is left.** A key counts as contested only if the client has met a rival there in the last two seconds, or every waiting attempt would prepare its cold keys again. So a first meeting can still cost 250 ms, and 1 to 2% of the tester's calls took that long. The test is `known_issue_clients_that_have_not_met_wait_in_a_circle`.
+
 **Cost.** An attempt that waits long for one key prepares some others again. Keys with no home still take turns among the gateways, at about a third of the rate that a home gives.
 
 [The entry on waiting](../waiting-in-attempts.md) has the numbers and the options.

@@ -119,23 +119,42 @@ fn a_member_whose_key_is_always_held_fails_alone() {
     }
 }
 
-/// An attempt's prepare of `a` waits behind an update of its own client, and so comes later than that of `b`.
+/// The owner's prepare of `a` waits behind an update of its own client. So it gets the turn at `b`, and its rival that at `a`.
+fn rounds_of_a_circle(have_met: bool) -> u64 {
+    let mut world = World::new();
+    let (owner, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    let mut calls = Vec::new();
+    for client in [&rival, &owner] {
+        calls.push(world.set(client, "b", (1, None)));
+        world.pass(if have_met { MILLISECOND } else { 3 * SECOND });
+    }
+    calls.drain(..).for_each(|call| _ = world.wait(call).unwrap());
+    world.pass(50 * MILLISECOND);
+    world.hold(|key, ask| ask == Ask::Write && key == id(Space::User, b"a"));
+    world.start(0, "a", put("a", vec![1], None));
+    // This uses up the promise that the owner has kept, with which it would need no turn.
+    world.start(0, "b", put("b", vec![1], None));
+    world.pass(4 * MILLISECOND);
+    for client in [&owner, &rival] {
+        calls.push(world.set(client, "a b", (2, None)));
+        world.pass(4 * MILLISECOND);
+    }
+    world.heal();
+    let (ended, rounds) = world.count_rounds(futures_util::future::try_join_all(calls));
+    assert!(ended.is_ok());
+    rounds
+}
+
 #[test]
 fn updates_and_transactions_of_one_key_do_not_wait_in_a_circle() {
-    let mut world = World::new();
-    let clients = [(); 3].map(|()| world.client(true, PATIENCE));
-    let mut choice = 1_u64;
-    let waits = world.load(3000, |world, _| {
-        choice = choice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-        let (client, kind) = ((choice >> 33) as usize % 3, (choice >> 43) % 16);
-        if kind == 0 {
-            world.start(client, "a", put("a", vec![1], None));
-        }
-        Vec::from_iter(
-            (kind == 1).then(|| world.set(&clients[client], "a b", (choice as u8, None))),
-        )
-    });
-    assert!(waits.last() < Some(&100), "{:?}", &waits[waits.len() - 10..]);
+    let rounds = rounds_of_a_circle(true);
+    assert!(rounds < 50, "{rounds}");
+}
+
+#[test]
+#[should_panic(expected = "they waited for a turn to lapse")]
+fn known_issue_clients_that_have_not_met_wait_in_a_circle() {
+    assert!(rounds_of_a_circle(false) < 50, "they waited for a turn to lapse");
 }
 
 /// The owner has locked `b` and lost its turn at `a`. The rival keeps that while it waits at `b`.
