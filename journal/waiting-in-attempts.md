@@ -15,14 +15,14 @@ The figures from real processes are single runs of the quick profile on eight co
 | A lead from the first try, and the lesser part waits alone | 3,400, and 1,090 | 1,400, and 2,270 |
 | Also, a wave locks each key that its client has locked | 6,200, and none | 2,400, and 1,058 |
 | In place of that, it then prepares all of its keys | 5,900 and 6,100, and none | 3,300 and 3,600, and none |
-| Also, the keys of separate commands need not expire together | 6,300 and 6,400, and none | 5,100 and 4,100, and none |
+| Also, the keys of separate commands need not expire together | 6,300, 6,400 and 6,500, and none | 5,100, 4,100 and 5,300, and none |
 
 **The first guess was wrong for pipelines.** They were thought to form one attempt of a thousand keys, which a deadline then failed. Only 2 of 450 attempts ended so. Most had one member, and failed on a key that another wave had locked.
 
 **Any key that an attempt wrote beside another counted as sharing its deadline,** so no writer could delete it for 100 ms more. Among a thousand keys one had always just expired, and each attempt waited that out. Only one transaction's keys are promised to expire together, so a wave of commands with one key each now leaves no such mark.
 A wave that has gone to a home still does, since the link does not say whether it has an `EXEC`. Comparing the deadlines in place of that would not do: the `SET`s of one wave count from one time.
 
-The pipelines then kept 82% and 64% of their rate, short of the 85% that was wanted. What remains is the lead, of which locking needs about half, and the deletes of expired values.
+The pipelines then kept 82%, 64% and 81% of their rate, short of the 85% that was wanted. What remains is the lead, of which locking needs about half, and the deletes of expired values.
 
 A merchant whose payers have rate limits failed none of 17,854 payments at 60% of its capacity, from five seconds after a pause on. Nine of its 234 attempts, mostly large ones, were still overtaken by a deadline. So the lesser part now also has the keys that are due within as long again as the prepares took.
 
