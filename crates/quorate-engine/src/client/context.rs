@@ -1,7 +1,6 @@
 //! What every round needs: the client's identity, sessions, ballots and jobs.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::rngs::ChaCha12Rng;
@@ -48,7 +47,7 @@ pub(crate) struct Context<C> {
     /// When to look at keys' writes again. Some may no longer need it.
     pub(crate) alarms: BTreeSet<(Micros, RowId)>,
     /// The same for pending functions and dissent, which are many and are never taken out early.
-    pub(crate) holds: BinaryHeap<Reverse<(Micros, RowId)>>,
+    pub(crate) holds: BTreeMap<Micros, Vec<RowId>>,
     /// The rows whose writes have heard something.
     pub(crate) stirred: Vec<RowId>,
     /// What the calls that have begun together are told of their group, within one poll.

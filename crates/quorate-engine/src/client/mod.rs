@@ -288,7 +288,7 @@ impl<C: Cipher> Client<C> {
         let outbox = self.next_departure;
         let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
         let timers = self.cx.alarms.first().map_or(timers, |(due, _)| timers.min(*due));
-        let timers = self.cx.holds.peek().map_or(timers, |first| timers.min(first.0.0));
+        let timers = self.cx.holds.first_key_value().map_or(timers, |(due, _)| timers.min(*due));
         let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
         Some(if is_busy { outbox.min(timers) } else { outbox }).filter(|&wake| wake < Micros::MAX)
     }

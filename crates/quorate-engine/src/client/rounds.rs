@@ -1,6 +1,5 @@
 //! Starts rounds, moves them on, and acts on what they report.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::context::Context;
@@ -97,6 +96,11 @@ impl<C: Cipher> Client<C> {
     ) {
         let mut contested = Bitmap::EMPTY;
         for (index, call) in writes.0.iter().enumerate() {
+            if index % STRIDE == 0 {
+                let rows =
+                    writes.0[index..].iter().take(STRIDE).filter_map(|it| self.cx.jobs.row_of(*it));
+                self.rows.prefetch(rows);
+            }
             let owner = self.cx.jobs.row_of(*call).and_then(|row| self.rows.get_mut(row));
             let owner = owner.expect("a call takes its write back");
             owner.join_batch(&mut self.cx, self.last_request + 1, index);
@@ -152,9 +156,8 @@ impl<C: Cipher> Client<C> {
             self.cx.alarms.pop_first();
             self.stir(row);
         }
-        while let Some(&Reverse((_, row))) = self.cx.holds.peek().filter(|it| it.0.0 <= now) {
-            self.cx.holds.pop();
-            self.stir(row);
+        while let Some(due) = self.cx.holds.first_entry().filter(|it| *it.key() <= now) {
+            due.remove().into_iter().for_each(|row| self.stir(row));
         }
         let changed = std::mem::take(&mut self.cx.links.changed);
         if changed {

@@ -31,7 +31,7 @@ use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use quorate_protocol::formats::write::Link;
 use quorate_protocol::map::{GroupId, Layout};
-use quorate_protocol::prefetch::prefetch;
+use quorate_protocol::prefetch::{AHEAD, prefetch};
 use quorate_protocol::record::Id;
 use quorate_protocol::register::Saved;
 use quorate_protocol::table::SerialTable;
@@ -43,9 +43,8 @@ const OWN: Token = 1 << 31;
 /// So many futures are all polled whenever one is woken. With more, `try_join_all` would report no error
 /// before the earlier ones had ended.
 const FEW_FUTURES: usize = 16;
-/// A poll's first results have left the cache by its end. They are prefetched so many ahead, with so many of their
-/// plaintexts' last bytes, which hold the name and the fields.
-const AHEAD: usize = 4;
+/// A poll's first results have left the cache by its end. They are prefetched with so many of their plaintexts' last
+/// bytes, which hold the name and the fields.
 const PLAINTEXT_TAIL: usize = 192;
 
 /// Gives the id of a name in a space.
@@ -410,10 +409,13 @@ impl Executor {
         let mut kept = 0;
         for at in 0..outputs.len() {
             outputs.get(at + 2 * AHEAD).into_iter().for_each(prefetch);
-            if let Some(Output::Done(_, Ok(Success { found: Some(plaintext), .. }))) =
+            if let Some(Output::Done(_, Ok(Success { found, certificate, .. }))) =
                 outputs.get(at + AHEAD)
             {
-                prefetch(&plaintext[plaintext.len().saturating_sub(PLAINTEXT_TAIL)..]);
+                found
+                    .iter()
+                    .for_each(|it| prefetch(&it[it.len().saturating_sub(PLAINTEXT_TAIL)..]));
+                certificate.iter().for_each(Saved::prefetch);
             }
             if !self.take(&mut outputs[at], &mut saved) {
                 if kept < at {

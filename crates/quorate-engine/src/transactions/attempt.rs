@@ -10,10 +10,12 @@ use std::collections::BTreeSet;
 use super::cleanup::Cleanup;
 use super::resolve::{Resolution, ResolveStep, Resolver};
 use super::seen::{Seen, are_unchanged};
+use super::sorted_ids::SortedIds;
 use super::status::{AttemptId, Copies, State, StatusCopy};
 use super::version::{Body, Change, Intent, Premise, Premises, Stamp, Version};
 use super::writes::version_under;
 use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::prefetch::{AHEAD, prefetch};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::clock::Times;
 use quorate_protocol::time::Micros;
@@ -74,8 +76,9 @@ pub struct Attempt {
     /// The keys that are still to be locked.
     pending: BTreeSet<Id>,
     premises: Premises,
-    /// In the order of their keys.
+    /// In the order of their `keys`.
     locks: Vec<Lock>,
+    keys: SortedIds,
     has_sent_commit: bool,
     is_disclosed: bool,
     /// Whether a key has been prepared again since the last disclosure.
@@ -118,6 +121,7 @@ impl Attempt {
             id,
             limit: entry.limit,
             pending: locks.iter().map(|lock| lock.key).collect(),
+            keys: locks.iter().map(|lock| lock.key).collect(),
             premises: Premises {
                 unlocked,
                 deadline,
@@ -145,6 +149,13 @@ impl Attempt {
     /// A key's intent and its ballot, while the attempt is locking.
     pub fn intent(&self, key: Id) -> Option<(Ballot, Intent)> {
         let place = self.place(key).filter(|_| self.phase == Phase::Locking)?;
+        // Intents are asked for in order.
+        self.locks.get(place + 2 * AHEAD).into_iter().for_each(prefetch);
+        self.locks
+            .get(place + AHEAD)
+            .into_iter()
+            .flat_map(|it| [&it.old, &it.new])
+            .for_each(Version::prefetch);
         let Lock { ballot, old, new, .. } = self.locks[place].clone();
         Some((ballot, Intent { id: self.id, old, new, premises: self.premises.as_stored() }))
     }
@@ -160,7 +171,7 @@ impl Attempt {
     }
 
     fn place(&self, key: Id) -> Option<usize> {
-        self.locks.binary_search_by_key(&key, |lock| lock.key).ok()
+        self.keys.place(&key)
     }
 
     /// The owner has told others the id, to ask for their consent. They may resolve it, so an abort leaves a receipt.

@@ -114,7 +114,9 @@ fn middle_run(old: &[u8], new: &[u8]) -> Option<(usize, usize, usize)> {
     };
     let mut best = unmoved.map(run).max_by_key(|run| run.2);
     // A search costs more than all the rest, and could gain little on most of the value.
-    if best.is_none_or(|run| run.2 < old.len() - old.len() / 4) {
+    // Most values share nothing, and a search for the anchor's start needs no preparation.
+    let may_have_moved = || memmem::find(new, &anchor[..8]).is_some();
+    if best.is_none_or(|run| run.2 < old.len() - old.len() / 4) && may_have_moved() {
         let moved = memmem::find_iter(new, anchor).take(CANDIDATES).map(run);
         best = best.into_iter().chain(moved).max_by_key(|run| run.2);
     }

@@ -30,6 +30,7 @@ pub mod reencrypt;
 pub mod resolve;
 pub mod seen;
 pub mod snapshot;
+pub(crate) mod sorted_ids;
 pub mod status;
 pub mod upgrade;
 pub mod version;

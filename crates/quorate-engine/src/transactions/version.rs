@@ -8,6 +8,7 @@ use super::upgrade::OldId;
 use crate::envelope::Content;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Horizon;
+use quorate_protocol::prefetch::prefetch_start;
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, Times};
 use quorate_protocol::time::Micros;
@@ -92,6 +93,12 @@ impl Version {
             is_deadline_shared,
             script_time,
         }
+    }
+
+    /// A hint that its bytes are about to be read.
+    pub(crate) fn prefetch(&self) {
+        self.content.iter().for_each(|content| prefetch_start(&content.bytes));
+        prefetch_start(&self.annotation);
     }
 
     /// Its history.

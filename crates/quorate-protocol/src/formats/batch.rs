@@ -14,6 +14,7 @@ use super::write::{HashedWrite, Header, Write, column};
 use crate::credential::Holder;
 use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Statement, Verified};
 use crate::merkle::Tree;
+use crate::prefetch::prefetch_start;
 use crate::record::{Id, Key, Proof, Record};
 use crate::storage::{RecordRef, size};
 
@@ -79,7 +80,9 @@ impl Batch {
     pub fn sign(cluster: &Cluster, key: &SecretKey, writes: &[Arc<HashedWrite>]) -> (Self, Tree) {
         let tree = Tree::over(writes.iter().map(|write| write.leaf()));
         let signature = key.sign(cluster, &BatchRoot(tree.root()));
-        let writes = writes.iter().map(|write| (write.key().id, write.write())).collect();
+        // It is about to be encoded.
+        let writes = writes.iter().inspect(|write| prefetch_start(write.ciphertext()));
+        let writes = writes.map(|write| (write.key().id, write.write())).collect();
         (Self { writes, signature, essential: Bitmap::EMPTY }, tree)
     }
 }

@@ -56,6 +56,12 @@ impl Saved {
         self.parts.as_ref().map_or_else(|| self.subject().header.ballot, |it| it.0.header().ballot)
     }
 
+    /// A hint that it is about to be used or dropped.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.parts.iter().for_each(|(write, _)| crate::prefetch::prefetch_shared(write));
+    }
+
     /// That write's key. This builds nothing.
     pub fn key(&self) -> Key {
         self.parts.as_ref().map_or_else(|| self.key, |(write, _)| *write.key())

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc};
 use mimalloc::MiMalloc;
-use quorate_protocol::prefetch::prefetch;
+use quorate_protocol::prefetch::{PREFETCHED_BYTES, prefetch, prefetch_range};
 
 /// The longest block that is cached, and the alignment that mimalloc gives a block of any class. Lua and hash tables
 /// ask for that much.
@@ -49,9 +49,15 @@ struct Stack {
     top: Cell<*mut u8>,
     /// How many more bytes it may take. It has no room before its thread's [`Release`] exists, or afterwards.
     room: Cell<usize>,
+    /// The address of the last block that came from mimalloc.
+    last_fresh: Cell<usize>,
 }
 
 impl Stack {
+    const fn new() -> Self {
+        Self { top: Cell::new(null_mut()), room: Cell::new(0), last_fresh: Cell::new(0) }
+    }
+
     #[inline]
     fn pop(&self) -> Option<*mut u8> {
         let block = Some(self.top.get()).filter(|top| !top.is_null())?;
@@ -112,7 +118,7 @@ fn tidy() {
 
 thread_local! {
     static STACKS: [Stack; CLASSES] =
-        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
+        const { [const { Stack::new() }; CLASSES] };
     static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
     /// The [`ROUND`] that the thread has last answered.
     static TIDIED: Cell<u32> = const { Cell::new(0) };
@@ -126,7 +132,14 @@ fn fresh(class: Class) -> *mut u8 {
         STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(CLASS_BYTES)));
     }
     // SAFETY: It takes any length.
-    unsafe { mi_malloc(class.bytes).cast() }
+    let block = unsafe { mi_malloc(class.bytes) }.cast::<u8>();
+    // A batch frees its blocks in the order in which it took them, so mimalloc's next ones mostly go on by this step.
+    let last = STACKS.with(|stacks| stacks[class.number].last_fresh.replace(block.addr()));
+    let step = block.addr().wrapping_sub(last);
+    if step.cast_signed().unsigned_abs() == class.bytes && class.bytes <= PREFETCHED_BYTES {
+        prefetch_range(block.addr().wrapping_add(step.wrapping_mul(2)), class.bytes);
+    }
+    block
 }
 
 /// The global allocator of the project's programs.

@@ -122,6 +122,8 @@ struct Deadlines {
     cutoff: Option<Micros>,
     /// It commits only once its earlier time has reached this, since it deletes those values.
     awaited: Option<(Micros, Id)>,
+    /// Whether any member has written one.
+    are_written: bool,
     /// The earliest that one member has written, and a later one has read.
     own: Option<Micros>,
 }

@@ -82,7 +82,8 @@ pub struct KeptPromise(pub(super) Arc<HashedWrite>);
 
 impl KeptPromise {
     /// The write.
-    pub fn write(&self) -> &HashedWrite {
+    #[inline]
+    pub fn write(&self) -> &Arc<HashedWrite> {
         &self.0
     }
 }

@@ -142,6 +142,16 @@ impl Proposer {
         matches!(self.phase, Phase::Accepting(..))
     }
 
+    /// The write that it has offered as the parent, or has proposed.
+    #[inline]
+    pub fn current_write(&self) -> Option<&Arc<HashedWrite>> {
+        match &self.phase {
+            Phase::Offered(base) => base.write.as_ref(),
+            Phase::Accepting(write, _) => Some(write),
+            _ => None,
+        }
+    }
+
     /// Whether a write of [`Purpose::Effect`] that it has made may take effect.
     pub fn is_in_doubt(&self) -> bool {
         self.recovery.is_in_doubt()

@@ -13,15 +13,12 @@ use crate::client::policy::inflow::LARGE_VALUE;
 use crate::client::{Cipher, Times};
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::write::{Flags, HashedWrite, Write};
-use quorate_protocol::prefetch::prefetch;
+use quorate_protocol::prefetch::{prefetch, prefetch_start};
 use quorate_protocol::record::Fingerprint;
 use quorate_protocol::register::{Context as _, Read, Witnesses};
 use quorate_protocol::rules::columns::{self, Tally};
 use quorate_protocol::rules::tally;
 use quorate_protocol::wire::Cell;
-
-/// The processor prefetches the rest of a longer value by itself.
-const PREFETCHED_BYTES: usize = 512;
 
 /// What a pass over the open keys needs to know of the members.
 struct View<'a> {
@@ -227,7 +224,7 @@ impl Lookup {
             for &(number, tally) in &stride {
                 cx.jobs.prefetch(self.readers[number][0]);
                 let Some((write, agreed)) = self.offered(number, tally) else { continue };
-                prefetch(&write.ciphertext[..write.ciphertext.len().min(PREFETCHED_BYTES)]);
+                prefetch_start(&write.ciphertext);
                 places.push(number);
                 values.push((cx.key_of(self.asked.reads[number]), write, agreed));
             }

@@ -3,7 +3,6 @@
 //! An unopposed call shares a column and a batch with others, and needs nothing of its own. Any other
 //! goes on *alone*, with a round and timers.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -187,6 +186,18 @@ impl Call {
         self.proposer.ballot()
     }
 
+    /// The write that its next step will most likely use.
+    pub(super) fn current_write(&self) -> Option<&Arc<HashedWrite>> {
+        match self.steps.first() {
+            Some(WriteStep::Done(_, kept)) => kept.as_ref().map(KeptPromise::write),
+            _ => self.proposer.current_write(),
+        }
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        matches!(self.steps.last(), Some(WriteStep::Done(..)))
+    }
+
     pub(super) fn is_in_doubt(&self) -> bool {
         self.proposer.is_in_doubt()
     }
@@ -303,7 +314,7 @@ impl Call {
             let ranking = &cx.group(self.group).ranking;
             let wait = ranking.hedge() + ranking.signal.vote_trip;
             let due = (cx.now.steady + wait).next_multiple_of(MILLISECOND);
-            cx.holds.push(Reverse((*dissent.due.insert(due), self.row)));
+            cx.holds.entry(*dissent.due.insert(due)).or_default().push(self.row);
         }
         None
     }
@@ -555,9 +566,8 @@ impl Call {
         if self.steps.is_empty() {
             return None;
         }
-        let steps = std::mem::take(&mut self.steps);
-        let is_over = matches!(steps.last(), Some(WriteStep::Done(..)));
-        for step in steps {
+        let is_over = self.has_ended();
+        for step in std::mem::take(&mut self.steps) {
             match step {
                 WriteStep::Send(_, leave @ Ask::Leave(_)) => {
                     cx.send_to_all(self.group, &Request::Ask(id, leave))

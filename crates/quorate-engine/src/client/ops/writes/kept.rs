@@ -1,6 +1,9 @@
 //! The promises that a client keeps, so that a key's next write needs no prepare.
 
+use std::sync::Arc;
+
 use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::KeptPromise;
 use quorate_protocol::table::{Table, table};
@@ -55,6 +58,10 @@ impl KeptPromises {
             self.bytes += bytes;
             self.promises.insert(id, Kept { promise, ballot, bytes });
         }
+    }
+
+    pub(super) fn write_of(&self, id: &Id) -> Option<&Arc<HashedWrite>> {
+        self.promises.get(id).map(|kept| kept.promise.write())
     }
 
     pub(super) fn has(&self, id: &Id) -> bool {

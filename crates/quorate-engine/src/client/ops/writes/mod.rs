@@ -21,7 +21,6 @@ mod patience;
 mod repeats;
 mod rows;
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -45,6 +44,7 @@ use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::messages::{Shown, Tell};
 use quorate_protocol::formats::write::{HashedWrite, Write};
 use quorate_protocol::map::GroupId;
+use quorate_protocol::prefetch::{prefetch_shared, prefetch_start};
 use quorate_protocol::record::{Id, Key};
 use quorate_protocol::register::{Goal, KeptPromise, Outcome, Parent, Purpose, Read};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
@@ -144,11 +144,28 @@ pub(crate) struct Writes {
 }
 
 impl<C: Cipher> Client<C> {
+    /// A hint that these rows are about to advance. Each loop's trips to memory overlap, and the next follows them.
+    fn prefetch_rows(&self, rows: &[RowId]) {
+        self.rows.prefetch(rows.iter().copied());
+        let rows =
+            SmallVec::<[_; STRIDE]>::from_iter(rows.iter().filter_map(|it| self.rows.get(*it)));
+        let entries = rows.iter().filter_map(|row| row.entries.all().first());
+        entries.for_each(|entry| self.cx.jobs.prefetch(entry.job));
+        let ending =
+            rows.iter().filter(|row| row.running.as_ref().is_some_and(|it| it.call.has_ended()));
+        self.rows.prefetch_ids(ending.map(|row| row.id));
+        let parents =
+            SmallVec::<[_; STRIDE]>::from_iter(rows.iter().filter_map(|row| match &row.running {
+                Some(running) if running.hold.is_some() || running.call.has_ended() => None,
+                Some(running) => running.call.current_write(),
+                None => self.cx.kept.write_of(&row.id).inspect(|it| prefetch_shared(it)),
+            }));
+        parents.iter().for_each(|parent| prefetch_start(parent.ciphertext()));
+    }
+
     /// Has these rows do all that they can without waiting.
     pub(crate) fn advance_rows(&mut self, rows: &[RowId], host: &mut dyn Host) {
-        self.rows.prefetch(rows.iter().copied());
-        let entries = rows.iter().filter_map(|row| self.rows.get(*row)?.entries.all().first());
-        entries.for_each(|entry| self.cx.jobs.prefetch(entry.job));
+        self.prefetch_rows(rows);
         let mut drafts = SmallVec::<[_; STRIDE]>::new();
         for &row in rows {
             let Some(writes) = self.rows.get_mut(row) else { continue };
@@ -582,7 +599,9 @@ impl Writes {
             }
             Merged::Pending(until) => {
                 running.hold = Some(scene.hold(until));
-                cx.holds.extend((held_until != Some(until)).then_some(Reverse((until, self.row))));
+                if held_until != Some(until) {
+                    cx.holds.entry(until).or_default().push(self.row);
+                }
                 return Ok(Some(Stop::Waiting));
             }
             Merged::NeedsTimes(job) => {

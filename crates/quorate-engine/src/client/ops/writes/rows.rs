@@ -4,10 +4,10 @@
 
 use super::Writes;
 use super::admission::Admission;
-use quorate_protocol::prefetch::prefetch;
+use quorate_protocol::prefetch::{prefetch, prefetch_shared};
 use quorate_protocol::record::Id;
 use quorate_protocol::slab::Slab;
-use quorate_protocol::table::{Table, table};
+use quorate_protocol::table::{self, Table, table};
 
 /// Names a row until its key's writes have ended, and then nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,10 +70,16 @@ impl Rows {
         self.slab.iter_mut()
     }
 
-    /// A hint that these rows and their calls are about to be used.
+    /// A hint that these rows, their calls and those calls' writes are about to be used.
     pub(crate) fn prefetch(&self, rows: impl Iterator<Item = RowId> + Clone) {
         rows.clone().for_each(|row| self.slab.prefetch(row.index as usize));
-        let rows = rows.filter_map(|row| self.slab.get(row.index as usize));
-        rows.filter_map(|it| it.running.as_deref()).for_each(prefetch);
+        let running = rows.filter_map(|row| self.slab.get(row.index as usize)?.running.as_deref());
+        running.clone().for_each(prefetch);
+        running.filter_map(|it| it.call.current_write()).for_each(prefetch_shared);
+    }
+
+    /// A hint that the rows of these keys are about to be opened or closed.
+    pub(super) fn prefetch_ids(&self, ids: impl Iterator<Item = Id>) {
+        table::prefetch(&self.by_id, ids);
     }
 }

@@ -19,6 +19,7 @@ use crate::transactions::version::{Change, Premise, Stamp, Version};
 use crate::transactions::writes;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::map::GroupId;
+use quorate_protocol::prefetch::{AHEAD, prefetch};
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::Micros;
 
@@ -96,7 +97,12 @@ impl Owner {
         }
         let end = self.handle.deadline.min(self.handle.now().steady + self.patience() / 2);
         let room = Vec::with_capacity(self.members.len());
-        for (mut member, _) in std::mem::replace(&mut self.members, room) {
+        let mut members = std::mem::replace(&mut self.members, room).into_iter();
+        while let Some((mut member, _)) = members.next() {
+            if let Some((next, _)) = members.as_slice().first() {
+                prefetch(&*next.function);
+                prefetch(&next.claims[..next.claims.len().min(2 * AHEAD)]);
+            }
             let mut watches = member.claims.iter().filter(|claim| claim.required.is_some());
             let changed = watches.find(|claim| self.keys()[&claim.id].lacks(claim));
             if let Some(key) = changed.map(|claim| claim.id) {
@@ -127,7 +133,9 @@ impl Owner {
         member: &mut Member,
         end: Micros,
     ) -> Result<Part, Result<Ending, Error>> {
-        let shown = Vec::from_iter(member.claims.iter().map(|it| self.keys()[&it.id].shown()));
+        let places =
+            SmallVec::<[_; 8]>::from_iter(member.claims.iter().map(|it| self.keys().place(&it.id)));
+        let shown = self.show(&places);
         let function = poll_fn(|context| member.function.borrow_mut().poll(context, &shown));
         let changes = match select(function, self.handle.sleep_until(end)).await {
             Either::Left((decision, _)) => decision.map_err(|it| Err(Error::NotApplied(it)))?,
@@ -157,6 +165,8 @@ impl Owner {
         self.keys().held.grow(growth).map_err(Err)?;
         let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
         for (claim, change) in changes {
+            self.deadlines.are_written |=
+                change.content.as_ref().is_some_and(|it| it.deadline.is_some());
             let key = &mut self.turns.keys_mut()[&claim.id];
             key.change = Some(match key.change.take() {
                 Some(earlier) => change.after(earlier),
@@ -166,8 +176,22 @@ impl Owner {
         Ok(part)
     }
 
+    /// What a function is shown of the keys at these places.
+    fn show(&self, places: &[usize]) -> Vec<Shown> {
+        let (keys, mut shown) = (self.keys(), Vec::with_capacity(places.len()));
+        for stride in places.chunks(2 * AHEAD) {
+            stride.iter().for_each(|&place| prefetch(&keys.all[place]));
+            stride.iter().for_each(|&place| keys.all[place].found().version.prefetch());
+            shown.extend(stride.iter().map(|&place| keys.all[place].shown()));
+        }
+        shown
+    }
+
     /// Whether an earlier member has given one of its keys a deadline that may have passed.
     async fn would_find_expired(&mut self, member: &Member) -> bool {
+        if !self.deadlines.are_written {
+            return false;
+        }
         let deadline =
             |claim: &Claim| self.keys()[&claim.id].change.as_ref()?.content.as_ref()?.deadline;
         let deadlines = member.claims.iter().filter_map(|claim| Some((deadline(claim)?, claim.id)));

@@ -29,9 +29,11 @@ use crate::error::{Error, ErrorKind};
 use crate::transactions::attempt::Attempt;
 use crate::transactions::plaintext::Plaintext;
 use crate::transactions::seen::Seen;
+use crate::transactions::sorted_ids::SortedIds;
 use crate::transactions::version::{Body, Change, MAX_UNLOCKED, Stamp};
 use crate::transactions::writes;
 use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::prefetch::{AHEAD, prefetch};
 use quorate_protocol::record::Id;
 use quorate_protocol::register::{Goal, Purpose};
 use quorate_protocol::time::Micros;
@@ -138,7 +140,7 @@ impl Key {
 
 /// They are in the order of their ids.
 pub(super) struct Keys {
-    ids: SmallVec<[Id; 8]>,
+    ids: SortedIds,
     pub(super) all: Vec<Key>,
     pub(super) held: Held,
     /// Present while they are being locked.
@@ -152,7 +154,14 @@ pub(super) struct Keys {
 
 impl Keys {
     pub(super) fn place(&self, id: &Id) -> usize {
-        self.ids.binary_search(id).expect("it has the keys of its members")
+        self.ids.place(id).expect("it has the keys of its members")
+    }
+
+    /// The same for the client's calls, which mostly come in order.
+    fn visit(&self, id: &Id) -> usize {
+        let place = self.place(id);
+        self.all.get(place + AHEAD).into_iter().for_each(prefetch);
+        place
     }
 
     pub(super) fn iter(&self) -> std::slice::Iter<'_, Key> {
@@ -228,7 +237,7 @@ impl Turns {
         let mut claims = SmallVec::<[_; 8]>::from_iter(claims);
         claims.sort_unstable_by_key(|claim| claim.id);
         let same = || claims.chunk_by(|a, b| a.id == b.id);
-        let ids = SmallVec::from_iter(same().map(|same| same[0].id));
+        let ids = SortedIds::from_iter(same().map(|same| same[0].id));
         let mut all = Vec::with_capacity(ids.len());
         all.extend(same().map(|same| Key {
             id: same[0].id,
@@ -512,7 +521,7 @@ impl Turns {
 impl Column for Turns {
     fn decide(self: Rc<Self>, id: Id, turn: &Turn) -> Decision {
         let keys = &mut *self.keys_mut();
-        let place = keys.place(&id);
+        let place = keys.visit(&id);
         let key = &mut keys.all[place];
         let writing = key.writing.as_mut().expect("a write that it has left is not in the column");
         writing.is_answered = false;
@@ -556,7 +565,7 @@ impl Column for Turns {
 
     fn end(self: Rc<Self>, id: Id, ended: Ended) {
         let keys = &mut *self.keys_mut();
-        let place = keys.place(&id);
+        let place = keys.visit(&id);
         let key = &mut keys.all[place];
         let is_answered = key.writing.take().is_some_and(|it| it.is_answered);
         let ended = ended.map(|it| it.certificate.filter(|_| is_answered)).map_err(Error::from);
