@@ -11,8 +11,8 @@ use quorate_engine::client::{Decision, Operation, Replacement, Write};
 use quorate_engine::composite::{Declared, Executor, PATIENCE, Setup, Spawner};
 use quorate_engine::envelope::{Content, Space};
 use quorate_protocol::formats::messages::Ask;
-use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::{MAX_LOOKUP, Reply, Request};
 
 use crate::group::id;
 use crate::wired::{STEP, Wired};
@@ -39,6 +39,26 @@ fn joint_writes_share_a_ballot_however_many_columns_they_take() {
         assert!((0..3000).all(|key| wired.finish(key).is_ok()));
         assert_eq!(ballots.lock().unwrap().len() == 1, is_joint);
     }
+}
+
+#[test]
+fn the_prepares_that_fill_no_column_take_no_round_of_their_own() {
+    const DELAY: Micros = 10 * STEP;
+    let (mut wired, offered) = (Wired::new_at(DELAY), Arc::new(Mutex::new(0)));
+    wired.perform(100_000, Operation::put(vec![]));
+    for key in 0..2 * MAX_LOOKUP + 1 {
+        let offered = offered.clone();
+        let write = Write::new(move |_| {
+            *offered.lock().unwrap() += 1;
+            Decision::Keep
+        });
+        wired.submit(key, Operation::Admitted(Box::new(Write { is_joint: true, ..write }.into())));
+    }
+    while *offered.lock().unwrap() == 0 {
+        wired.run(STEP);
+    }
+    wired.run(2 * STEP);
+    assert_eq!(*offered.lock().unwrap(), 2 * MAX_LOOKUP + 1);
 }
 
 /// The second either waits behind the first, or comes once that has ended.

@@ -290,6 +290,8 @@ impl<C: Cipher> Client<C> {
         let (on_wire, queue) = (self.cx.outbox.on_wire(group), self.cx.queue(group));
         queue.flow.expire(now);
         queue.bandwidth.review(now, queue.begun_bytes(), on_wire);
+        // Work that has begun waits for its last key. What its full batches leave over shares their packets.
+        let mut is_left_over = false;
         loop {
             self.cx.release_places();
             self.shed(group, host);
@@ -302,7 +304,8 @@ impl<C: Cipher> Client<C> {
             // A later round is a request to each member.
             let others = ready + queue.requests.len().div_ceil(members);
             let paced = queue.timetable.openings(*clock, pacing, (others, stores));
-            let is_full = ready >= FULL_BATCH || queue.fills_bytes(store_bytes);
+            let is_full = is_left_over || ready >= FULL_BATCH || queue.fills_bytes(store_bytes);
+            is_left_over = queue.repeats.len() > FULL_BATCH;
             let parts = Parts {
                 others: paced.any <= now || is_full,
                 writes: paced.signed <= now || is_full,
