@@ -55,7 +55,7 @@ Gets are about 12% slower, and the gateway's CPU for each rose from 7.0 to 7.2 Â
 
 Three more costs were each seen once, on busy cores:
 
-- A busy key whose scripts mostly write nothing lost 29% of its rate at a round trip of 20 ms, since [reads no longer lock absent keys](bugs/reads-store-records.md).
+- A busy key whose scripts mostly write nothing lost 29% of its rate at a round trip of 20 ms, since [reads no longer lock absent keys](bugs/reads-store-records.md). [That adds a round](one-threads-work.md#scripts-that-mostly-decline).
 - Ordered bulk writes at 30 ms, on two or three shared cores, failed in 6 of 8 starts, where 0.5.0 failed in 2 of 6. One late wave now [closes its connection](failed-pipelines.md), and so fails all that waits on it.
 - A stopping gateway closes a waiting pop with no reply. A restart during a stall lost 3 of 1,088 elements so, which was not compared with 0.5.0.
 
