@@ -29,6 +29,18 @@ All figures here are single runs on eight cores, of which the host took about ha
 | Always hurry | Live calls would wait behind every step, even at rates that need no hurry |
 | Judge the pace by the floor's age | An idle namespace's floor is old, so a burst after a pause would not be hurried |
 
+## What each gained
+
+| Run | Before | After |
+|---|---|---|
+| The longer hold alone, on eight groups at 10,000 puts and 100 payments a second | Not run. Both of its holds under load took longer than 230 ms | Holds of 600 and 400 ms, and no point skipped |
+| Hurrying, on one group at 30 ms beside about 35,000 writes a second | 6,000 keys read a second | 29,000 to 48,000 |
+| Both, on that group at 20,000 writes a second | Not run | A point each 17 s, with holds of 410 and 390 ms |
+
+**At 40,000 writes a second it still added no point** on those cores, which also ran the servers, two gateways and the load. It read hardly faster than they wrote, and 100,000 keys a second once they had stopped. So the known issue stays until a machine with its cores to itself has shown otherwise.
+
+A wrong guess was that the client's limit on operations in flight capped the reads. It is far higher, and the backup's main thread used a fifth of a core.
+
 ## The cost
 
 Writes can wait 700 ms where they waited 230, in the cases that had no point before. A backup was stopped for 250 ms in each 300, so that its holds ran out, beside 100 payments and 500 puts a second. The longest gap was 740 ms, and nothing failed.

@@ -1,6 +1,9 @@
 //! What happens once a client's bytes in flight reach their limit.
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Sender, channel};
 use std::task::Waker;
 use std::time::Instant;
@@ -9,7 +12,8 @@ use futures_util::FutureExt;
 use quorate_client::keys::Role;
 use quorate_client::{Cause, Change, Client, Error, Options, Reason};
 use quorate_member::{Event, Machine, Output};
-use quorate_protocol::time::Now;
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::wire::{Refusal, Reply};
 use quorate_replica::Replica;
 
 use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
@@ -106,4 +110,61 @@ fn a_refused_function_may_call_the_client_as_it_is_dropped() {
         queue.poll(Waker::noop(), |_, _| {});
     });
     (0..2).for_each(|_| dropped.recv_timeout(PATIENCE).expect("the client is deadlocked"));
+}
+
+/// Has a slow disk. It counts its votes, and its refusals for overload.
+struct Refusals(Arc<[AtomicUsize; 2]>, VecDeque<(Micros, Event)>);
+
+impl Meddler for Refusals {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match event {
+            Event::Committed { .. } => self.1.push_back((now.steady + 50 * MILLISECOND, event)),
+            _ => replica.handle(now, event),
+        }
+    }
+
+    fn next_wake(&self) -> Micros {
+        self.1.front().map_or(Micros::MAX, |it| it.0)
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        while let Some((_, event)) = self.1.pop_front_if(|it| it.0 <= now.steady) {
+            replica.handle(now, event);
+        }
+        replica.poll(now, outputs);
+        for output in outputs {
+            match output {
+                Output::Reply(_, Reply::Voted(_)) => _ = self.0[0].fetch_add(1, SeqCst),
+                Output::Reply(_, Reply::Refused { why: Refusal::Overloaded, .. }) => {
+                    self.0[1].fetch_add(1, SeqCst);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_client_sends_small_servers_little_more_than_they_have_room_for() {
+    let (mut cluster, counts) = (TestCluster::start(1), Arc::<[AtomicUsize; 2]>::default());
+    for server in &mut cluster.servers {
+        let counts = counts.clone();
+        server.config.tuning.memory_bytes = 512 << 20;
+        server.start(move |replica| Meddled(replica, Refusals(counts.clone(), VecDeque::new())));
+    }
+    cluster.wait_until_voting();
+    let client = cluster.client().with_timeout(4 * PATIENCE);
+    let write = |times| {
+        let put = |caller| client.put(format!("k{caller}"), vec![7; 500_000]).wait().unwrap();
+        std::thread::scope(|scope| {
+            (0..40).for_each(|caller| {
+                _ = scope.spawn(move || (0..times).for_each(|_| _ = put(caller)))
+            });
+        });
+        [0, 1].map(|at| counts[at].swap(0, SeqCst))
+    };
+    // The client learns of the servers' room only from refusals.
+    write(3);
+    let [votes, refusals] = write(5);
+    assert!(refusals < votes / 6, "{refusals} refusals beside {votes} votes");
 }

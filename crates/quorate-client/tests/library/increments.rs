@@ -259,28 +259,18 @@ impl Meddler for LateLists {
 fn a_brief_increment_catches_up_although_its_lists_take_far_longer_than_a_round_trip() {
     let mut cluster = TestCluster::start(1);
     for server in &mut cluster.servers {
-        server.start(|replica| Meddled(replica, LateLists(130 * MILLISECOND, VecDeque::new())));
+        server.start(|replica| Meddled(replica, LateLists(170 * MILLISECOND, VecDeque::new())));
     }
     cluster.wait_until_voting();
-    let (client, backup, is_over) =
-        (cluster.client(), Backup::new(&cluster), AtomicBool::new(false));
-    client.put("k", "old").wait().unwrap();
+    // A client slows down after a write has been held, so they take turns.
+    let (writers, backup) = ([(); 8].map(|()| cluster.client()), Backup::new(&cluster));
+    writers.iter().for_each(|it| _ = it.put("k", "old").wait().unwrap());
     let (brief, mut missed) = (Settings { is_brief: true, ..settings() }, Missed::default());
-    let has_caught_up = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_over.load(SeqCst) {
-                client.put("k", "new").wait().unwrap();
-            }
-        });
-        let has_caught_up = (0..4).any(|_| {
-            let taken =
-                Increment::go_on(&backup.client, &brief, (&backup.mark, &mut missed), |_, _| {});
-            matches!(taken, Ok(Ok(_)))
-        });
-        is_over.store(true, SeqCst);
-        has_caught_up
-    });
-    assert!(has_caught_up);
+    let (mut writers, mut puts) = (writers.iter().cycle(), Vec::new());
+    let mut write = |_, _| puts.extend(writers.next().map(|it| it.put("k", "new")));
+    let mut take =
+        || Increment::go_on(&backup.client, &brief, (&backup.mark, &mut missed), &mut write);
+    assert!((0..3).any(|_| take().unwrap().is_ok()));
 }
 
 /// Lists false fingerprints, and counts its lists.

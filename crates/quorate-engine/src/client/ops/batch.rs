@@ -323,6 +323,18 @@ impl Batch {
         }
     }
 
+    /// Notes that a member has just refused it for overload. A liar alone can't have it sent again any sooner.
+    pub(crate) fn overloaded(&self, cx: &mut Context<impl Cipher>, round: &mut Round) {
+        let Some((_, on_wire)) = self.load else { return };
+        let links = cx.group(round.group).links.iter().enumerate();
+        let lacking = links.filter(|(place, link)| !link.counts() || round.has_refused(*place));
+        let (is_stuck, now) = (lacking.count() > cx.faults(), cx.now.steady);
+        if is_stuck {
+            round.stop_waiting(now);
+        }
+        cx.queue(round.group).bandwidth.refused(on_wire, is_stuck, now - round.began);
+    }
+
     /// Stops counting it as in flight.
     pub(crate) fn land(&mut self, cx: &mut Context<impl Cipher>, round: &Round) {
         let Some((bytes, on_wire)) = self.load.take() else { return };
@@ -333,6 +345,6 @@ impl Batch {
         }
         let (time, distance) =
             (cx.now.steady - round.began, cx.group(round.group).ranking.distance);
-        cx.queue(round.group).bandwidth.finished(on_wire, time, distance);
+        cx.queue(round.group).bandwidth.finished((bytes, on_wire), time, distance);
     }
 }

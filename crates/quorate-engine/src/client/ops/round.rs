@@ -189,6 +189,11 @@ impl Round {
         (member.asked, member.refusal) = (false, Some(why));
     }
 
+    /// Times out soon, since only those that have refused can end it. The hedge can be long behind large values.
+    pub(crate) fn stop_waiting(&mut self, now: Micros) {
+        self.wake = self.wake.min(now + LONGEST_WAIT);
+    }
+
     /// Leaves a member to be asked anew after the next timeout. Its answer would find no room sooner.
     pub(crate) fn defer(&mut self, place: usize) {
         self.members[place] = MemberState { is_deferred: true, ..MemberState::default() };

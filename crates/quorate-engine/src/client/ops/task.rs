@@ -71,6 +71,9 @@ impl Task {
     pub(crate) fn refused(&mut self, cx: &mut Context<impl Cipher>, place: usize, why: Refusal) {
         cx.link(self.round.group, place).score.was_no_help();
         self.round.refused(place, why);
+        if let (Phase::Batch(batch), Refusal::Overloaded) = (&self.phase, why) {
+            batch.overloaded(cx, &mut self.round);
+        }
         match &mut self.phase {
             Phase::Get(get) => get.copies.answered(place),
             _ => self.forget(place),

@@ -3,6 +3,9 @@
 //! A few large values fill a link long before their number reaches a [limit](super::flow). More would
 //! only wait ahead of the earlier writes' last rounds, until all of them ended as unknown. So writes get
 //! what the group has lately saved in a fraction of their timeout.
+//!
+//! Members with little memory refuse so many. Each new batch would then take the room that a refused one is waiting
+//! for, so a refusal lowers the limit too.
 
 use quorate_protocol::time::{Micros, SECOND};
 
@@ -15,12 +18,16 @@ const LEAST_BYTES: usize = 256 << 10;
 const MOST_BYTES: usize = 16 << 20;
 /// A write waits behind the other writes' bytes in each of its rounds, and may have waited to begin.
 const BATCHES_A_TIMEOUT: Micros = 4;
+/// After a refusal, the limit may grow by one part in this many of the bytes that are saved.
+const REGROWTH: usize = 16;
 
 pub(crate) struct Bandwidth {
     /// No write begins while those that have begun hold this many bytes.
     pub(crate) limit: usize,
     /// The usual size of the values of updates that gave no size. It stands for that of one that has yet to run.
     pub(crate) update_bytes: usize,
+    /// The most that the members seem to have room for.
+    room: usize,
     timeout: Micros,
     /// The usual time of a batch.
     batch_time: Micros,
@@ -30,7 +37,8 @@ pub(crate) struct Bandwidth {
 
 impl Default for Bandwidth {
     fn default() -> Self {
-        Self { limit: FIRST_BYTES, update_bytes: 0, timeout: 5 * SECOND, batch_time: 0, busy_at: 0 }
+        let (limit, room) = (FIRST_BYTES, MOST_BYTES);
+        Self { limit, update_bytes: 0, room, timeout: 5 * SECOND, batch_time: 0, busy_at: 0 }
     }
 }
 
@@ -80,19 +88,66 @@ impl Bandwidth {
         self.update_bytes = (7 * self.update_bytes + bytes) / 8;
     }
 
-    /// Notes that a batch took `time`, and that `bytes` were under way once it was sent. `distance` is
+    /// Notes that a member had no room for a batch, and that `bytes` were under way once that was sent. Unless an
+    /// honest member has said so, it counts only if the batch is `time` old, and so would lower the limit anyway.
+    pub(crate) fn refused(&mut self, bytes: usize, is_honest: bool, time: Micros) {
+        if bytes >= LEAST_BYTES && (is_honest || time > self.timeout / BATCHES_A_TIMEOUT) {
+            self.room = self.room.min(bytes / 2).max(LEAST_BYTES);
+            self.limit = self.limit.min(self.room);
+        }
+    }
+
+    /// Notes that a batch of `size` took `time`, and that `bytes` were under way once it was sent. `distance` is
     /// the part of the time that no byte adds to.
-    pub(crate) fn finished(&mut self, bytes: usize, time: Micros, distance: Micros) {
+    pub(crate) fn finished(
+        &mut self,
+        (size, bytes): (usize, usize),
+        time: Micros,
+        distance: Micros,
+    ) {
+        self.room = MOST_BYTES.min(self.room + size / REGROWTH);
         self.batch_time = (3 * self.batch_time + time) / 4;
         let target = self.timeout / BATCHES_A_TIMEOUT;
         let target = target.max(distance + target / 2);
         let fitting = (bytes as Micros).saturating_mul(target) / time.max(1);
-        let fitting = fitting.clamp(LEAST_BYTES as Micros, MOST_BYTES as Micros) as usize;
+        let fitting = fitting.clamp(LEAST_BYTES as Micros, self.room as Micros) as usize;
         // A quick batch shows only that so many bytes fit, and a slow small one was not slow for its size.
         if time <= target {
             self.limit = self.limit.max(fitting);
         } else if bytes >= LEAST_BYTES {
             self.limit = self.limit.min(fitting);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn after_quick_batches(mut bandwidth: Bandwidth, count: usize) -> Bandwidth {
+        (0..count).for_each(|_| bandwidth.finished((MIB, MIB), 1000, 0));
+        bandwidth
+    }
+
+    #[test]
+    fn a_refusal_halves_the_limit_and_quick_batches_bring_it_back_slowly() {
+        let mut bandwidth = after_quick_batches(Bandwidth::default(), 1);
+        bandwidth.refused(4 * MIB, true, 0);
+        assert_eq!(bandwidth.limit, 2 * MIB);
+        let bandwidth = after_quick_batches(bandwidth, REGROWTH);
+        assert_eq!(bandwidth.limit, 3 * MIB);
+        assert_eq!(after_quick_batches(bandwidth, 1000).limit, MOST_BYTES);
+    }
+
+    #[test]
+    fn a_liars_refusal_of_a_quick_batch_or_any_of_a_small_one_changes_nothing() {
+        let mut bandwidth = after_quick_batches(Bandwidth::default(), 1);
+        bandwidth.refused(4 * MIB, false, SECOND);
+        bandwidth.refused(1000, true, 0);
+        assert_eq!(bandwidth.limit, MOST_BYTES);
+        bandwidth.refused(4 * MIB, false, 2 * SECOND);
+        assert_eq!(bandwidth.limit, 2 * MIB);
     }
 }
