@@ -457,3 +457,26 @@ async fn a_multi_get_gives_each_key_its_own_value_beside_collections() -> Result
     assert_eq!(client.multi_get(names).await, alone);
     Ok(())
 }
+
+/// A home judges its load by this. The function's sleep stands for a wait for the core, which takes no CPU time.
+#[test]
+fn the_time_awake_counts_a_thread_that_is_held_up_and_not_one_that_is_idle() {
+    const PAUSE: Duration = Duration::from_secs(1);
+    let (cluster, began) = (TestCluster::start(1), Instant::now());
+    let client = cluster.client();
+    client.get("k").wait().unwrap();
+    std::thread::sleep(2 * PAUSE);
+    let mut pause = PAUSE;
+    let held_up = move |_: Option<&[u8]>| {
+        std::thread::sleep(std::mem::take(&mut pause));
+        Change::Keep
+    };
+    client.update("k", held_up).wait().unwrap();
+    // Its report follows a call by a tenth of a second.
+    while client.time_awake() < PAUSE {
+        assert!(began.elapsed() < 3 * PAUSE + PATIENCE, "{:?}", client.time_awake());
+        client.get("k").wait().unwrap();
+        std::thread::sleep(PAUSE / 5);
+    }
+    assert!(client.time_awake() + PAUSE < began.elapsed());
+}

@@ -89,11 +89,6 @@ fn homes_that_share_their_payers_keep_up() {
     }
     waits.sort_unstable();
     let rounds = [50, 90, 99, 100].map(|share| waits[(waits.len() - 1) * share / 100]);
-    println!(
-        "RR {rounds:?} {} {}",
-        waits.iter().filter(|it| **it > 1000).count(),
-        waits.iter().map(|it| *it.min(&40)).sum::<u64>() as f64 / waits.len() as f64
-    ); //QT
     assert!(calls.is_empty() && rounds[1] <= 7 && rounds[3] < 30, "{rounds:?}");
 }
 

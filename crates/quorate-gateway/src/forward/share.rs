@@ -128,6 +128,19 @@ mod tests {
         assert_eq!((25..200).find(|tick| beat(*tick) == Share::ALL), Some(25 + 20 + 40));
     }
 
+    /// With no share at all it would give up its hot keys too.
+    #[test]
+    fn only_a_gateway_that_is_mostly_awake_leaves_followers_and_never_all() {
+        for (percent, has_followers, part) in [(100, true, 1), (100, false, 255), (60, true, 255)] {
+            let (mut sharer, start) = (Sharer::new(TICK), Instant::now());
+            for time in (0..20).map(|review| review * REVIEW_EVERY) {
+                sharer.has_followers = has_followers;
+                sharer.review(start + time, time * percent / 100);
+            }
+            assert_eq!(sharer.share(start).part, part);
+        }
+    }
+
     /// The writes would fill two cores, and a fifth of them have hot keys.
     #[test]
     fn a_busy_gateway_leaves_followers_until_it_has_room_and_later_takes_them_back() {
