@@ -603,7 +603,12 @@ fn only_the_keys_of_separate_commands_may_expire_apart() {
             Transaction { is_bare, ..Transaction::bare(&command.keys, command.effect).unwrap() };
         let mut wave = Transaction::for_merging(false, usize::MAX);
         assert!(!own.has_separate_keys() && wave.absorb(&own));
-        wave.has_separate_keys()
+        let are_separate = wave.has_separate_keys();
+        let questions = tokio::sync::mpsc::unbounded_channel().0;
+        let guest = crate::guest::Guest::new(0, crate::order::Write::SAMPLE, questions);
+        wave.order = Some((Judge::Guest(guest), Received::default()));
+        assert!(!wave.has_separate_keys(), "a home can't tell whether it has an EXEC");
+        are_separate
     };
     assert!(are_separate("set a 1 px 9", true));
     assert!(!are_separate("set a 1 px 9", false), "it is in an EXEC");

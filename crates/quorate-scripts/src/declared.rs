@@ -36,6 +36,8 @@ pub(crate) fn reads_of(source: &[u8]) -> Reads {
                 reads |= is_read;
                 rest
             }
+            // A concatenation gives the table to the other side's metamethod.
+            [b"redis" | b"server", b".", b".", ..] => return Reads::AnyKey,
             [b"redis" | b"server", b".", rest @ ..] | [b"#", b"KEYS", rest @ ..] => rest,
             [b"redis" | b"server" | b"_G", ..] => return Reads::AnyKey,
             [token, rest @ ..] => {
@@ -87,6 +89,7 @@ fn only_plain_calls_on_declared_keys_pass() {
         "local call = redis.call return call('GET', 'other')",
         "return redis['call']('GET', 'other')",
         "return redis. --[[ a comment ]] call('GET', 'other')",
+        "return redis .. setmetatable({}, {__concat = function(it) return it.call('GET', 'a') end})",
         "return _G['redis'].call('GET', 'other')",
     ];
     let (reading, writing) = sure.split_at(2);

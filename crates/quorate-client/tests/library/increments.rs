@@ -255,22 +255,28 @@ impl Meddler for LateLists {
     }
 }
 
+/// Each round writes a new key that the next must find, so a hold has to outlast two rounds' lists. A writer with a
+/// thread of its own would now and then leave a round unchanged, and then any hold would do.
 #[test]
 fn a_brief_increment_catches_up_although_its_lists_take_far_longer_than_a_round_trip() {
-    let mut cluster = TestCluster::start(1);
-    for server in &mut cluster.servers {
-        server.start(|replica| Meddled(replica, LateLists(170 * MILLISECOND, VecDeque::new())));
+    let (mut cluster, holds) = (TestCluster::start(1), Arc::<Mutex<Vec<_>>>::default());
+    let own = Arc::clone(&holds);
+    cluster.servers[0].start(move |replica| Meddled(replica, Holds(own.clone())));
+    for server in &mut cluster.servers[1..] {
+        server.start(|replica| Meddled(replica, LateLists(200 * MILLISECOND, VecDeque::new())));
     }
     cluster.wait_until_voting();
-    // A client slows down after a write has been held, so they take turns.
-    let (writers, backup) = ([(); 8].map(|()| cluster.client()), Backup::new(&cluster));
-    writers.iter().for_each(|it| _ = it.put("k", "old").wait().unwrap());
-    let (brief, mut missed) = (Settings { is_brief: true, ..settings() }, Missed::default());
-    let (mut writers, mut puts) = (writers.iter().cycle(), Vec::new());
-    let mut write = |_, _| puts.extend(writers.next().map(|it| it.put("k", "new")));
-    let mut take =
-        || Increment::go_on(&backup.client, &brief, (&backup.mark, &mut missed), &mut write);
-    assert!((0..3).any(|_| take().unwrap().is_ok()));
+    let (client, backup) = (cluster.client(), Backup::new(&cluster));
+    client.put("k", "old").wait().unwrap();
+    let brief = Settings { is_brief: true, patience: 100 * PATIENCE, ..settings() };
+    let (mut keys, mut held) = (0.., Vec::new());
+    let write = |_, _| {
+        let put = client.put(format!("k{}", keys.next().unwrap()), "new");
+        let end = holds.lock().unwrap().last().map_or(0, |(came, time)| came + time);
+        if Now::read().steady < end { held.push(put) } else { _ = put.wait().unwrap() }
+    };
+    let increment = Increment::take(&backup.client, &brief, &backup.mark, write).unwrap();
+    assert_eq!(increment.err(), None);
 }
 
 /// Lists false fingerprints, and counts its lists.

@@ -23,17 +23,31 @@ async fn a_delete_does_not_follow_its_failed_read() {
     }
 }
 
-/// The read goes alone, or rides on the update ahead of it.
+/// The read goes alone, or rides on the update ahead of it. That often ends for its effort alone if the value is large.
 #[apply(both_modes)]
 async fn a_delete_does_not_follow_a_read_that_has_passed_a_limit() {
-    for ahead in ["", "HSET h other 1|"] {
-        let mut peer = Gateway::new().connect();
-        peer.send(request(&["HSET", "h", "f", &"v".repeat(900_000)])).await;
-        peer.replies().await;
-        let replies = peer.ask(&format!("{ahead}HMGET h{}|DEL h", " f".repeat(20))).await;
-        assert!(replies.ends_with(UNREAD), "{replies}");
-        assert_eq!(peer.ask("EXISTS h").await, ":1|");
+    for (bytes, times) in [(20_000, 900), (900_000, 20)] {
+        for ahead in ["", "HSET h other 1|"] {
+            let mut peer = Gateway::new().connect();
+            peer.send(request(&["HSET", "h", "f", &"v".repeat(bytes)])).await;
+            peer.replies().await;
+            let replies = peer.ask(&format!("{ahead}HMGET h{}|DEL h", " f".repeat(times))).await;
+            assert!(replies.ends_with(UNREAD), "{replies}");
+            assert_eq!(peer.ask("EXISTS h").await, ":1|");
+        }
     }
+}
+
+/// After the first refusal the others share an update, which leaves out those that don't fit.
+#[apply(both_modes)]
+async fn a_write_does_not_follow_a_read_that_a_quota_has_refused_in_its_update() {
+    let (gateway, long) = (Gateway::new(), "v".repeat(30));
+    gateway.fill(1, 1);
+    gateway.state().usual_fate = Some(Fate::RoomFor(20));
+    let pipeline = format!("APPEND 0 {long}|GETSET 0 {long}{long}|APPEND 0 x|APPEND 0 {long}");
+    let replies = gateway.connect().ask(&pipeline).await;
+    assert!(replies.contains(UNREAD), "{replies}");
+    assert_eq!(gateway.connect().ask("GET 0").await, "$1|v|");
 }
 
 /// Each would have shown the key, and not only changed it.
