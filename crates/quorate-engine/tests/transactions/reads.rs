@@ -277,6 +277,30 @@ fn a_locker_reads_only_the_busy_keys_and_the_others_must_hold_still_around_that(
     assert_eq!(asked, ["ab", "ablate", "ab"].map(str::as_bytes));
 }
 
+/// A different third of the keys changes in each round, so no part of them holds still.
+#[test]
+fn keys_that_all_change_now_and_then_are_locked_together_after_two_passes() {
+    let mut world = World::new();
+    let reader = world.client(true, PATIENCE);
+    let keys = Vec::from_iter((0..30).map(|key| key.to_string()));
+    let (asked, mut turn) = (Arc::new(Mutex::new(Vec::new())), 0);
+    let rounds = [(); 2].map(|()| {
+        let (gets, asked) = (first_reads(&world, &keys.join(" ")), asked.clone());
+        let locker: Locker = Box::new(move |names, _| {
+            asked.lock().unwrap().push(names.len());
+            std::future::ready(Ok(Some(vec![None; names.len()]))).boxed()
+        });
+        let mut read = reader.snapshot_with(world.deadline(), gets, Keep::Value, Some(locker));
+        (1..100).find(|_| {
+            turn += 1;
+            keys.iter().skip(turn % 3).step_by(3).for_each(|key| world.put(key, vec![turn as u8]));
+            world.pass(MILLISECOND);
+            (&mut read).now_or_never().map(Result::unwrap).is_some()
+        })
+    });
+    assert_eq!((&asked.lock().unwrap()[..], rounds), (&[30, 30][..], [Some(3), Some(1)]));
+}
+
 /// `hot` changes in every round, and `warm` once.
 #[test]
 fn one_hot_key_starves_no_readers_multi_get() {

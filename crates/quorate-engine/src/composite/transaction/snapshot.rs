@@ -257,23 +257,27 @@ impl Passes<'_> {
     async fn align(&mut self, keys: &[usize], mut moving: Vec<usize>) -> Result<(), Error> {
         let mut still = keys.to_vec();
         still.retain(|key| moving.binary_search(key).is_err());
-        // One more pass here is better than more locks at a client that serves all others.
-        let few = if self.locker.is_some() { 2 } else { FEW };
+        let (mut restless, mut last_pass) =
+            (BTreeSet::from_iter(moving.clone()), OPTIMISTIC_PASSES);
         for pass in 0.. {
             let again = self.read(&still).await?;
             let changed = self.replace(&still, again);
             if changed.is_empty() {
                 break;
             }
-            let are_busy = self.locker.is_some() && changed.len() > (keys.len() / few).max(1);
+            // Up to half may be a few busy keys among quiet ones. The next pass tells, by whether others change.
+            let few = if restless.is_empty() { 2 } else { FEW };
+            let are_busy = self.locker.is_some()
+                && (changed.difference(&restless).count() > (keys.len() / few).max(1)
+                    || changed.union(&restless).count() > (keys.len() / 2).max(1));
             if pass >= OPTIMISTIC_PASSES && self.handle.terms.is_divisible {
                 // Its caller can read fewer keys at once, or lock them where their writes are merged.
                 return Err(Cause::Locked.into());
-            } else if (pass >= OPTIMISTIC_PASSES || are_busy) && self.may_lock(keys) {
-                if are_busy {
-                    let (ids, now) =
-                        (changed.iter().map(|&key| self.keys[key].0), self.handle.now());
-                    self.handle.with(|it| it.scheduler.note_contention(ids, now.steady));
+            } else if (pass >= last_pass || are_busy) && self.may_lock(keys) {
+                if are_busy && keys.len() == self.keys.len() {
+                    self.note_busy(keys);
+                } else if are_busy {
+                    self.note_busy(&changed);
                 }
                 let locked = self.read_locked(keys).await?;
                 self.replace(keys, locked);
@@ -282,14 +286,30 @@ impl Passes<'_> {
             moving.extend(still.extract_if(.., |key| changed.contains(key)));
             if moving.len() <= 1 {
                 // Its last read lies between two passes over the others.
-            } else if moving.len() * few <= keys.len() {
+            } else if moving.len() * FEW <= keys.len() {
                 Box::pin(self.align(&moving, Vec::new())).await?;
+            } else if self.locker.is_some()
+                && !restless.is_empty()
+                && moving.len() * 2 <= keys.len()
+                && self.may_lock(&moving)
+            {
+                // One more pass here is better than more locks at a client that serves all others.
+                last_pass = OPTIMISTIC_PASSES + 1;
+                self.note_busy(changed.intersection(&restless));
+                let locked = self.read_locked(&moving).await?;
+                self.replace(&moving, locked);
             } else {
                 still.append(&mut moving);
                 back_off(self.handle, pass).await?;
             }
+            restless.extend(changed);
         }
         Ok(())
+    }
+
+    fn note_busy<'k>(&self, keys: impl IntoIterator<Item = &'k usize>) {
+        let (ids, now) = (keys.into_iter().map(|&key| self.keys[key].0), self.handle.now());
+        self.handle.with(|it| it.scheduler.note_contention(ids, now.steady));
     }
 
     async fn read_locked(&self, keys: &[usize]) -> Result<Vec<Shown>, Error> {
