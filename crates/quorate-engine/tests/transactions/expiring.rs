@@ -1,6 +1,6 @@
 //! Attempts whose keys keep expiring take little longer than others.
 
-use quorate_engine::composite::{Declared, PATIENCE, Spawner};
+use quorate_engine::composite::{Declared, Keep, PATIENCE, Spawner};
 use quorate_engine::envelope::Content;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
@@ -59,6 +59,27 @@ fn a_wave_reads_keys_that_keep_expiring_in_two_tries() {
     let live = world.wait(client.transact_declared(world.deadline(), keys, count));
     let (expired, took) = (300 - live.unwrap().unwrap().value, world.time - began);
     assert!(expired * 10 * MILLISECOND <= took && took <= SECOND, "{expired} in {took}");
+}
+
+/// Each pass would wait to delete what has expired, and more would expire meanwhile.
+#[test]
+fn a_writers_snapshot_locks_keys_that_keep_expiring_after_one_pass() {
+    let times = [false, true].map(|has_gets| {
+        let (mut world, client, keys) = expiring(300, 20 * MILLISECOND);
+        let names = keys.into_iter().map(|key| key.name);
+        let get = |name: Vec<u8>| (name.clone(), world.provenance(str::from_utf8(&name).unwrap()));
+        let (began, deadline) = (world.time, world.time + 30 * SECOND);
+        let read = match has_gets {
+            true => client.snapshot_after(deadline, names.map(get).collect(), Keep::Value),
+            false => client.snapshot(deadline, names.collect()),
+        };
+        let seen = world.wait(read).unwrap();
+        assert!(seen.is_sorted_by_key(|it| it.content.is_some()), "they expire in their order");
+        let expired = seen.iter().filter(|it| it.content.is_none()).count() as u64;
+        assert!((1..=(world.time - began) / (20 * MILLISECOND) + 1).contains(&expired));
+        (world.time - began) / MILLISECOND
+    });
+    assert!(times.iter().all(|&took| took <= 800), "{times:?}");
 }
 
 /// A wave need not wait for every right clock to pass a deadline that no two keys share.

@@ -16,7 +16,7 @@ use futures_util::future::BoxFuture;
 
 use super::reading::Marked;
 use super::scheduler::{self, Claim, Shown};
-use super::{Declared, MAX_TRANSACTION_KEYS, reading};
+use super::{Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, reading};
 use crate::client::{Cause, Operation};
 use crate::composite::executor::{Handle, Terms, all};
 use crate::composite::held::Held;
@@ -27,6 +27,7 @@ use crate::transactions::seen::{self, is_unchanged};
 use crate::transactions::snapshot::{Outset, Snapshot};
 use crate::transactions::version::Version;
 use quorate_protocol::record::{self, Fingerprint, Id};
+use quorate_protocol::time::Micros;
 
 /// After this many passes that differ from the one before, a writer locks the keys.
 pub(super) const OPTIMISTIC_PASSES: u32 = 2;
@@ -155,6 +156,18 @@ pub(super) async fn back_off(handle: &Handle, passes: u32) -> Result<(), Error> 
     handle.pause(handle.random() % (longest + 1)).await
 }
 
+/// Whether several of these values would expire during another pass as long as the one `asked` for then, and so spoil it.
+fn are_due<'a>(handle: &Handle, live: impl Iterator<Item = &'a Version>, asked: Micros) -> bool {
+    let end = handle.now().wall + (handle.now().steady - asked);
+    live.filter(|it| it.deadline().is_some_and(|it| it < end)).nth(1).is_some()
+}
+
+/// Whether to lock them is likely to take less time than more passes.
+fn are_small<'a>(versions: impl Iterator<Item = &'a Version>) -> bool {
+    versions.flat_map(|it| &it.content).map(|it| it.bytes.len()).sum::<usize>()
+        <= MAX_TRANSACTION_BYTES
+}
+
 /// What the client knows before it reads `keys`, which takes no round.
 async fn outset(handle: &Handle, keys: &[Key<'_>]) -> Result<Outset, Error> {
     let ask = Operation::Watermark(keys.iter().map(|key| key.0).collect());
@@ -188,12 +201,13 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
         if let Some(found) = snapshot.add(&outset, found) {
             return Ok(found.into_iter().map(Shown::from).collect());
         }
-        // Values that expire during the next pass would spoil that too.
-        let end = handle.now().wall + (handle.now().steady - asked);
-        let is_due =
-            |it: &&seen::Seen| it.is_live && it.version.deadline().is_some_and(|it| it < end);
-        if may_give_up && snapshot.last().iter().filter(is_due).nth(1).is_some() {
+        let live = snapshot.last().iter().filter(|it| it.is_live).map(|it| &it.version);
+        if !are_due(handle, live.clone(), asked) {
+            continue;
+        } else if may_give_up {
             return Err(Cause::Locked.into());
+        } else if handle.may_write() && keys.len() <= MAX_TRANSACTION_KEYS && are_small(live) {
+            return Box::pin(read_locked(handle, keys)).await;
         }
     }
     if may_give_up {
@@ -260,6 +274,7 @@ impl Passes<'_> {
         let (mut restless, mut last_pass) =
             (BTreeSet::from_iter(moving.clone()), OPTIMISTIC_PASSES);
         for pass in 0.. {
+            let asked = self.handle.now().steady;
             let again = self.read(&still).await?;
             let changed = self.replace(&still, again);
             if changed.is_empty() {
@@ -270,10 +285,12 @@ impl Passes<'_> {
             let are_busy = self.locker.is_some()
                 && (changed.difference(&restless).count() > (keys.len() / few).max(1)
                     || changed.union(&restless).count() > (keys.len() / 2).max(1));
+            let last = keys.iter().map(|&key| &self.seen[key].version);
+            let expire = are_due(self.handle, last.clone(), asked) && are_small(last);
             if pass >= OPTIMISTIC_PASSES && self.handle.terms.is_divisible {
                 // Its caller can read fewer keys at once, or lock them where their writes are merged.
                 return Err(Cause::Locked.into());
-            } else if (pass >= last_pass || are_busy) && self.may_lock(keys) {
+            } else if (pass >= last_pass || are_busy || expire) && self.may_lock(keys) {
                 if are_busy && keys.len() == self.keys.len() {
                     self.note_busy(keys);
                 } else if are_busy {
