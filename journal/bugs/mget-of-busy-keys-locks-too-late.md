@@ -19,3 +19,6 @@ If other keys have changed by then, it locks all, and remembers all as busy for 
 **Cost.** The pass that tells reads the quiet keys too. For a second after a read has locked all its keys, its client's other reads lock the quiet ones among them too.
 
 **Not tried.** The tester proposed to lock at once in a nested read. By reasoning, that locks a part, reads the rest and then locks all, which is one lock more.
+
+**What is left.** Four gateways with `--no-homes`, 20 ms from the servers, failed 51 of 55 `MGET`s of 20 keys that got 80 increments a second. The build from before the work on speed failed 40 of 79 and 33 of 81, and more increments.
+The guess was that a snapshot which has a locker locks too soon. But with no locker, and so by 0.5.0's rules, 50 of 56 still failed, and that change was dropped. The cause lies elsewhere, and was not traced.
