@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use quorate_commands::{Answer, Condition, Expiry, Index, SPECS, Spec};
+use quorate_commands::{Answer, Condition, Expiry, Index, Keys, SPECS, Spec};
 pub(crate) use quorate_commands::{Gather, check_keys, is};
 
 use crate::action::{Action, KeyAction};
@@ -134,10 +134,14 @@ pub(crate) fn unknown(name: &[u8]) -> String {
 }
 
 impl Command {
-    /// Whether it is meant to show what its keys hold.
-    pub(crate) fn reads(&self) -> bool {
+    /// Whether it is meant to show or copy what its keys hold, as far as these `arguments` tell.
+    pub(crate) fn reads(&self, arguments: &[Bytes]) -> bool {
         match self.handler {
-            Handler::Data(spec) => spec.is_read() || spec.returns_value() && spec.name != "set",
+            Handler::Data(spec) => match spec.name {
+                "set" => arguments.iter().skip(2).any(|word| is(word, "get")),
+                "del" | "unlink" | "mset" | "msetnx" | "msetex" => false,
+                _ => spec.is_read() || spec.returns_value() || !matches!(spec.keys, Keys::One),
+            },
             Handler::Script(_) => true,
             _ => false,
         }

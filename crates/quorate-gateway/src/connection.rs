@@ -431,9 +431,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
                 }
             }
             let took_request = self.take_request(arrival);
-            if std::mem::take(&mut self.session.has_lost_read) {
-                self.pipeline.lanes.note_oversized_read();
-            }
+            self.hold_lost_read();
             if took_request {
                 self.waits.took_request();
                 if self.session.authenticated && self.output.is_sent() {
@@ -453,6 +451,12 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         }
     }
 
+    fn hold_lost_read(&mut self) {
+        if std::mem::take(&mut self.session.has_lost_read) {
+            self.pipeline.lanes.note_oversized_read();
+        }
+    }
+
     /// Returns false if the input holds no whole request.
     fn take_request(&mut self, arrival: Arrival) -> bool {
         self.parser.is_anonymous = !self.session.authenticated;
@@ -465,6 +469,11 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         let before = self.input.buffer.len();
         let parsed = self.parser.parse(&mut self.input.buffer, room);
         self.consumed = MOST_PINNED.min(self.consumed + before - self.input.buffer.len());
+        // That `SET` has its step already, and the next request may have come with its last word.
+        if std::mem::take(&mut self.parser.has_discarded_get) {
+            self.session.note_oversized(b"get");
+            self.hold_lost_read();
+        }
         if let Some(name) = self.parser.refused_name.take() {
             self.session.note_oversized(&name);
         }

@@ -74,6 +74,11 @@ pub(crate) fn split_keys(arguments: &[Bytes]) -> Result<(&[Bytes], &[Bytes]), Re
     arguments[2..].split_at_checked(count).ok_or_else(too_many)
 }
 
+/// Whether a script has been refused for a limit on its source, which Redis lacks.
+pub(crate) fn is_too_large(error: &Reply) -> bool {
+    matches!(error, Reply::Error(text) if text.starts_with("ERR a script may have "))
+}
+
 pub(crate) fn no_script() -> Reply {
     Reply::Error("NOSCRIPT No matching script.".into())
 }

@@ -19,7 +19,7 @@ use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::receipt::Receipt;
 use crate::resp::{Excess, Protocol, Reply, integer, ping, quote, unknown_subcommand};
-use crate::scripts::{Compiler, Eval, Form, Scripts, Sent, no_script, split_keys};
+use crate::scripts::{Compiler, Eval, Form, Scripts, Sent, is_too_large, no_script, split_keys};
 use crate::transaction::Transaction;
 use crate::users::{self, DEFAULT_USER, Login, NOPERM, Rights, Users};
 
@@ -177,7 +177,7 @@ impl Session {
     /// Notes the name of a request that was too large to be read.
     pub(crate) fn note_oversized(&mut self, name: &[u8]) {
         self.note_refused(name);
-        let reads = command::find(name).is_some_and(|index| COMMANDS[index].reads());
+        let reads = command::find(name).is_some_and(|index| COMMANDS[index].reads(&[]));
         match self.in_transaction {
             true => (self.is_past_limit, self.queues_read) = (true, self.queues_read || reads),
             false => self.has_lost_read = reads,
@@ -232,19 +232,19 @@ impl Session {
         }
         if self.in_transaction && !matches!(name, "exec" | "discard" | "quit" | "reset") {
             let queued = self.queue(command, arguments);
-            self.queues_read |= command.reads();
+            self.queues_read |= command.reads(arguments);
             self.is_past_limit |= queued.is_err();
             return Err(queued.map_or_else(|it| self.refuse(it), |()| Reply::status("QUEUED")));
         }
         if let Handler::Data(spec) = command.handler {
             let pop = Pop::of(spec, arguments);
+            self.has_lost_read |= pop.is_err();
             self.pop = pop.map_err(|error| self.library.past_limit(self.protocol, error))?;
         }
-        if self.pop.is_some() {
-            return Err(Reply::Null);
-        }
-        let work = self.work(command, arguments);
-        self.has_lost_read |= work.is_err() && command.reads() && command.has_long_key(arguments);
+        let work =
+            if self.pop.is_some() { Err(Reply::Null) } else { self.work(command, arguments) };
+        self.has_lost_read |=
+            work.is_err() && command.reads(arguments) && command.has_long_key(arguments);
         work
     }
 
@@ -297,7 +297,7 @@ impl Session {
         let (library, protocol) = (self.library, self.protocol);
         let transact = |it: Transaction| Work::Call(Call::Transact(it.into()));
         let past_limit = |session: &mut Self, error| {
-            session.has_lost_read = command.reads();
+            session.has_lost_read = command.reads(arguments);
             library.past_limit(protocol, error)
         };
         match &command.handler {
@@ -310,9 +310,11 @@ impl Session {
                 Err(error)
             }
             Handler::Session => self.begin(command.name, arguments).map(Work::Call),
-            Handler::Script(form) => Transaction::of_script(self.parse_script(*form, arguments)?)
-                .map(transact)
-                .map_err(|it| past_limit(self, it)),
+            Handler::Script(form) => {
+                let eval = self.parse_script(*form, arguments);
+                self.has_lost_read = eval.as_ref().is_err_and(is_too_large);
+                Transaction::of_script(eval?).map(transact).map_err(|it| past_limit(self, it))
+            }
             Handler::Scripted => {
                 Transaction::of_script(self.scripts.calling(command.name, arguments))
                     .map(transact)

@@ -89,6 +89,8 @@ pub(crate) struct Transaction {
     pub(crate) spares_locks: bool,
     /// In a wave, how large its connection's recent values were. That spares the rounds which would learn it.
     pub(crate) expected_bytes: Option<u32>,
+    /// In a wave, whether smaller waves would have to share its timeout. A home is not told.
+    pub(crate) has_one_timeout: bool,
     /// Whether it has absorbed an `EXEC`.
     has_exec: bool,
     /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any
@@ -229,7 +231,7 @@ impl Transaction {
     pub(crate) fn max_held(&self) -> usize {
         match self.keys.iter().filter(|key| key.may_write).count() {
             // The client counts all keys together, so those that are only read are taken to be as large.
-            written @ 1.. if self.is_merged => {
+            written @ 1.. if self.is_merged && !self.has_one_timeout => {
                 MAX_HELD.min(MAX_REWRITTEN * self.keys.len() / written)
             }
             _ if self.is_bare && self.scripts().next().is_none() => MAX_HELD_BY_ONE,

@@ -11,7 +11,7 @@ use foldhash::HashSet;
 use quorate_commands::{Effect, Gather};
 use tokio::time::Instant;
 
-use super::{Lanes, Start};
+use super::{EXPIRED, Lanes, Start};
 use crate::action::{Action, Method};
 use crate::call::Call;
 use crate::found::{Done, Found};
@@ -169,6 +169,7 @@ impl<S: Store> Lanes<S> {
         self.prepare(&mut transaction, due, received);
         // Its commands would have been started on the same guess. The last wave may have failed for its values' sizes.
         transaction.expected_bytes = (!self.waves.has_failed).then(|| self.window.size() as u32);
+        transaction.has_one_timeout = !self.are_renewable(&wave.members);
         let may_update = transaction.may_update();
         for &id in &wave.members {
             self.steps[id].tickets().for_each(|ticket| ticket.transact(may_update));
@@ -177,6 +178,11 @@ impl<S: Store> Lanes<S> {
         let (serves, is_patient) = (Serves::Wave(wave.into()), self.is_patient(first));
         self.launch(first, (call, Method::Call, 0), serves, (due, is_patient), start);
         Some(count)
+    }
+
+    /// Whether each reply would give the rest of these steps a new timeout.
+    fn are_renewable(&self, steps: &[StepId]) -> bool {
+        steps.iter().all(|id| self.deadlines.is_renewable(self.steps[*id].terms))
     }
 
     /// Adds a step to a wave's transaction, if that has room. Returns whether it did.
@@ -215,7 +221,11 @@ impl<S: Store> Lanes<S> {
                 }
                 return;
             }
-            Err(failure) => {
+            Err(mut failure) => {
+                // A limit that the wave has passed need not be any member's.
+                if failure.is_isolated && !failure.outcome_unknown {
+                    failure.cause = EXPIRED.into();
+                }
                 // No ordered write could follow the first, so there is nothing to try again in an outage.
                 let ends_all =
                     failure.outcome_unknown || failure.is_outage && self.sequence.is_some();
@@ -232,8 +242,7 @@ impl<S: Store> Lanes<S> {
         if left.len() == members.len() {
             let is_late =
                 self.due(members[0]) <= now + (now - began) + self.deadlines.timeout() / 2;
-            let is_renewable = |id: &StepId| self.deadlines.is_renewable(self.steps[*id].terms);
-            self.waves.scout = (is_late && members.iter().all(is_renewable)).then_some(members[0]);
+            self.waves.scout = (is_late && self.are_renewable(&members)).then_some(members[0]);
             self.waves.most = members.len() / 2;
             self.steps.resume(members[0]);
         }

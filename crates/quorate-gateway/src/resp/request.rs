@@ -4,6 +4,7 @@
 //! judges each declared length before it asks for the bytes.
 
 use bytes::{Buf, Bytes, BytesMut};
+use quorate_commands::is;
 use quorate_protocol::record::MAX_VALUE;
 
 use super::{inline, integer};
@@ -60,6 +61,9 @@ pub(crate) enum Violation {
     Quotes,
 }
 
+/// The option that makes a `SET` show its key.
+const GET: &str = "get";
+
 #[derive(Clone, Copy)]
 enum State {
     /// Between requests, or within an inline one whose first bytes hold no line break.
@@ -70,6 +74,8 @@ enum State {
     Word(usize),
     /// Before the first word of a refused request, which has this length.
     Name(usize),
+    /// Before a word of a refused `SET` that may be `GET`.
+    Option,
     /// Within a refused request, with this much of a word to discard.
     Skip(usize),
     /// After a request of this size, which is to be given again.
@@ -82,6 +88,10 @@ pub(crate) struct Parser {
     /// The first word of the last refused request. It may come after the refusal, and comes before
     /// the next request or with it.
     pub(crate) refused_name: Option<Bytes>,
+    /// Whether the last refused request was a `SET`, and `GET` has since come among its discarded words.
+    pub(crate) has_discarded_get: bool,
+    /// Whether the request that it is discarding is a `SET`.
+    discards_set: bool,
     state: State,
     words: Vec<Bytes>,
     /// Words of this request whose length has not been read.
@@ -97,6 +107,8 @@ impl Parser {
         Self {
             is_anonymous: false,
             refused_name: None,
+            has_discarded_get: false,
+            discards_set: false,
             state: State::Start { scanned: 0 },
             words: Vec::new(),
             awaited: 0,
@@ -202,6 +214,11 @@ impl Parser {
                     self.refused_name = Some(Bytes::copy_from_slice(name));
                     self.state = State::Skip(length + 2);
                 }
+                State::Option => {
+                    let Some(word) = input.get(..GET.len()) else { return Ok(None) };
+                    self.has_discarded_get |= is(word, GET);
+                    self.state = State::Skip(GET.len() + 2);
+                }
                 State::Skip(length) if length > input.len() => {
                     self.state = State::Skip(length - input.len());
                     input.clear();
@@ -237,6 +254,9 @@ impl Parser {
         self.state = if is_name { State::Name(length) } else { State::Skip(length + 2) };
         let size = self.size + length + WORD_OVERHEAD;
         Ok(if self.refused {
+            if self.discards_set && length == GET.len() {
+                self.state = State::Option;
+            }
             None
         } else if length > MAX_VALUE {
             Some(self.refuse(Excess::Word(length)))
@@ -265,6 +285,7 @@ impl Parser {
 
     fn refuse(&mut self, excess: Excess) -> Parsed {
         (self.size, self.refused) = (0, true);
+        self.discards_set = self.words.first().is_some_and(|name| is(name, "set"));
         self.forget_request(excess)
     }
 

@@ -92,6 +92,49 @@ async fn a_delete_does_not_follow_a_read_that_is_too_large_to_run() {
     }
 }
 
+/// Nor for these, of which only some would have shown or copied the key.
+#[apply(both_modes)]
+async fn a_delete_does_not_follow_a_copy_or_a_script_that_is_too_large_to_run() {
+    let (key, value) = (&*"k".repeat(2000), &*"v".repeat(2 << 20));
+    let source = format!("return redis.call('GET', KEYS[1]) --{}", " ".repeat(300_000));
+    let queued = |all: &[&[&str]]| {
+        let all = [&[&["MULTI"][..]], all, &[&["EXEC"]]].concat();
+        Vec::from_iter(all.into_iter().map(request)).concat()
+    };
+    let mut wrong = Vec::new();
+    for (case, (command, reads)) in [
+        (request(&["COPY", "0", key]), true),
+        (request(&["RENAME", "0", key]), true),
+        (request(&["LMOVE", "0", key, "LEFT", "LEFT"]), true),
+        (request(&["BLMOVE", "0", key, "LEFT", "LEFT", "1"]), true),
+        (request(&[&["BLPOP"], &["0"; 2000][..], &["1"]].concat()), true),
+        (request(&["SUNIONSTORE", key, "0"]), true),
+        (request(&["SET", "0", value, "EX", "100", "get"]), true),
+        (request(&["EVAL", &source, "1", "0"]), true),
+        (queued(&[&["COPY", "0", key]]), true),
+        (queued(&[&["SET", "0", value, "GET"]]), true),
+        (queued(&[&["SET", "0", "new", "GET"], &["SET", "other", value]]), true),
+        (queued(&[&["SET", "0", "GET"], &["SET", "other", value]]), false),
+        (request(&["SET", "0", value, "EX", "100"]), false),
+        (request(&["MSET", "0", value, "get", "1"]), false),
+        (request(&["MSET", "0", "new", key, "1"]), false),
+        (request(&["DEL", "0", key]), false),
+        (request(&["EVAL", "no script", "1", "0"]), false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let gateway = Gateway::new();
+        gateway.fill(1, 1);
+        let mut peer = gateway.connect();
+        peer.send([request(&["INCR", "n"]), command, request(&["DEL", "0"])].concat()).await;
+        let replies = peer.replies().await;
+        let last = if reads { UNREAD } else { ":1|" };
+        wrong.extend((!replies.starts_with(":1|") || !replies.ends_with(last)).then_some(case));
+    }
+    assert_eq!(wrong, [0; 0]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn it_does_not_however_late_it_comes_and_however_many_reads_have_failed() {
     for reads in [2, 2 * MAX_DEPTH] {

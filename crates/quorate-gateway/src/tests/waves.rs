@@ -397,6 +397,29 @@ async fn a_pipeline_on_large_values_does_not_time_out_while_its_waves_are_halved
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pipeline_that_has_one_timeout_in_all_is_not_split_for_a_few_megabytes() {
+    let gateway = Gateway::new();
+    gateway.fill(60, 150_000);
+    gateway.state().usual_fate = Some(Fate::After(400));
+    let mut peer = gateway.connect();
+    peer.ask("CLIENT SETINFO LIB-NAME go-redis").await;
+    peer.send(String::from_iter((0..60).map(|key| format!("EXPIRE {key} 3600\n")))).await;
+    assert_eq!(peer.first_lines(60).await, [":1"; 60]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_command_is_told_of_a_limit_that_its_wave_has_passed() {
+    let gateway = Gateway::new();
+    gateway.fill(60, 150_000);
+    gateway.script([Fate::After(DEFAULT_TIMEOUT.as_millis() as u64 - 10)]);
+    let mut peer = gateway.connect();
+    peer.send(each("DEL", 60)).await;
+    sleep(2 * DEFAULT_TIMEOUT).await;
+    let replies = peer.replies().await;
+    assert_eq!(replies.matches("-NOTAPPLIED the timeout passed").count(), 60, "{replies}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_patient_wave_outlasts_its_timeout() {
     for (library, is_patient) in [("redis-py", false), ("ioredis", true)] {
         let gateway = Gateway::new();

@@ -1,0 +1,17 @@
+# A pipeline deleted what a refused command had not copied
+
+**Found by** an independent tester, a model, before 0.5.1 was released.
+
+**How it showed.** A `DEL` ran behind `COPY`, `RENAME`, `LMOVE` or `SUNIONSTORE` to a name of over 1 KiB, behind `SET ... GET` of over 1 MiB, and behind a script of over 256 KiB. That broke [the rule for failed reads](delete-follows-its-failed-read.md).
+
+**The cause.** These commands are refused before they become steps, so the command table decides whether they read. It left out the commands that copy, and every `SET`. A script that did not compile was never counted.
+
+**The fix.** Every command on several keys counts as a read, except deletes and the `MSET` family. A `SET` counts if it has `GET`. That word follows the oversized value, so the parser looks for it among the words that it discards. A script counts if its source has passed a limit, but not for a syntax error, which Redis gives too.
+To count every oversized `SET` with options was simpler, but `SET ... EX` of one large value would then retire a shared connection.
+
+**The same kind elsewhere.** A blocking pop with a long name or over 1,024 keys held nothing. Nor did a queued `SET ... GET` in a transaction that was too large. Both do now.
+The parser still misses `GET` in an inline `SET` that it has no memory for, or in one that it refuses at or after that word.
+
+**Test.** `a_delete_does_not_follow_a_copy_or_a_script_that_is_too_large_to_run`.
+
+**Cost.** These commands hold every key, so a connection that pipelines is retired at its next write.
