@@ -18,6 +18,6 @@ A wave that meets another transaction of its client now prepares all of its keys
 
 **Tests.** Those of `expiring.rs`, and `waves_that_share_keys_do_not_fail_each_others_validations`. The mutant is `wave-parts-a-transactions-keys`. The testers' scripts are in `tests/known-issues/fixed`.
 
-**Cost.** A transaction with several deadlines no longer finds a value in the last three rounds of its life, and waits for it to expire. Before, that was so only from its second try.
+**Cost.** A transaction with several deadlines no longer finds a value in the last three rounds of its life, and waits for it to expire. Before, that was so only from its second try. This [cost renewals their keys](timely-renewal-loses-its-keys.md), so it now holds only for reads.
 
 [The entry on waiting](../waiting-in-attempts.md) has the numbers and the wrong guesses.

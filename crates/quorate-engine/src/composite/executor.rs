@@ -94,6 +94,8 @@ pub(super) struct Terms {
     pub(super) is_divisible: bool,
     /// Whether each of those commands has one key, so that no two keys must expire together.
     pub(super) has_separate_keys: bool,
+    /// How many keys they only read, even if they declare them as written to have them locked.
+    pub(super) reads: usize,
     pub(super) wants_certificates: bool,
     /// Whether their functions run before any other has written, so that each key has a public version.
     pub(super) goes_first: bool,
@@ -107,6 +109,7 @@ impl Default for Terms {
             has_priority: false,
             is_divisible: false,
             has_separate_keys: false,
+            reads: 0,
             wants_certificates: true,
             goes_first: false,
         }
@@ -168,6 +171,12 @@ impl Spawner {
     #[must_use]
     pub fn of_separate_keys(self, are_separate: bool) -> Self {
         Self { terms: Terms { has_separate_keys: are_separate, ..self.terms }, ..self }
+    }
+
+    /// The same, whose transactions only read so many of their `keys`, however those are declared.
+    #[must_use]
+    pub fn only_reading(self, keys: usize) -> Self {
+        Self { terms: Terms { reads: keys, ..self.terms }, ..self }
     }
 
     /// Waits for `room`, and fails as overloaded at `deadline`.

@@ -97,3 +97,45 @@ fn separate_keys_expire_at_once_unless_they_are_merged_with_others() {
         assert!(ended.is_ok() && (rounds >= 100) == is_merged, "{is_merged}: {rounds}");
     }
 }
+
+/// The lease's keys are due in a few rounds, and locking them takes two. It may share a key with many payments.
+#[test]
+fn a_renewal_that_is_in_time_keeps_its_keys() {
+    for (lease, payments, rounds) in
+        [("k0 k1", 0, 3), ("k0 k1", 20, 3), ("k0 k1", 20, 4), ("k0", 20, 3)]
+    {
+        let mut world = World::new();
+        world.round_trip = 40 * MILLISECOND;
+        let (client, due) = (world.client(true, PATIENCE), world.time + 2 * SECOND);
+        world.wait(world.set(&client, "k0 k1", (1, Some(due)))).unwrap();
+        for _ in 0..8 {
+            world.wait(world.set(&client, "a b", (1, None))).unwrap();
+        }
+        world.pass(due - world.time - rounds * world.round_trip);
+        let pay = |it| world.set(&client, &format!("shop p{it}"), (1, None));
+        let paid = Vec::from_iter((0..payments).map(pay));
+        let renew = |all: &mut [Option<Content>]| {
+            all[1..].iter_mut().flatten().for_each(|it| it.deadline = None);
+            all[1..].iter().all(Option::is_some)
+        };
+        let keys = declare(&format!("shop {lease}"));
+        let renewed = world.wait(client.transact_declared(world.deadline(), keys, renew));
+        assert!(renewed.unwrap().unwrap().value, "{lease}, {payments}, {rounds}");
+        paid.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+        world.pass(SECOND);
+        assert_eq!(world.stored("k0").map(|it| it.deadline), Some(None));
+    }
+}
+
+/// A gateway declares the keys of its reads as written, to have them locked.
+#[test]
+fn many_locked_reads_leave_themselves_time_from_their_first_try() {
+    let (mut world, client, keys) = expiring(300, 10 * MILLISECOND);
+    let (client, mut tries) = (client.only_reading(keys.len()), 0);
+    let count = move |_: &mut [Option<Content>]| {
+        tries += 1;
+        tries
+    };
+    let ended = world.wait(client.transact_declared(world.deadline(), keys, count));
+    assert_eq!(ended.unwrap().unwrap().value, 1);
+}

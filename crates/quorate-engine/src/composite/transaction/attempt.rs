@@ -116,8 +116,11 @@ struct Owner {
 #[derive(Default)]
 struct Deadlines {
     clock: Clock,
-    /// Its earlier time when it first read the clocks.
+    /// Its two times when it first read the clocks.
     earlier: Micros,
+    later: Micros,
+    /// The keys, in order, whose members wait alone unless they renew them in time.
+    expiring: Vec<Id>,
     /// Values whose deadlines are up to this count as expired, once it has read the clocks.
     cutoff: Option<Micros>,
     /// It commits only once its earlier time has reached this, since it deletes those values.

@@ -8,7 +8,7 @@ use futures_util::future::{Either, select};
 use smallvec::SmallVec;
 
 use super::keys::Key;
-use super::{Owner, Part};
+use super::{Halt, Owner, Part};
 use crate::client::Operation;
 use crate::composite::transaction::MAX_TRANSACTION_BYTES;
 use crate::composite::transaction::scheduler::{Claim, Ending, Member, Shown};
@@ -121,18 +121,19 @@ impl Owner {
                 continue;
             }
             match self.run(&mut member, end).await {
-                Ok(part) => self.members.push((member, part)),
+                Ok(Ok(part)) => self.members.push((member, part)),
+                Ok(Err(halt)) => self.dismiss((member, Part::Reads), &halt),
                 Err(answer) => _ = member.caller.send(answer),
             }
         }
     }
 
-    /// Runs one function. It fails with the member's answer, if that has no part in the attempt.
+    /// Runs one function. If the member has no part in the attempt, this fails with its answer, or says why it waits.
     async fn run(
         &mut self,
         member: &mut Member,
         end: Micros,
-    ) -> Result<Part, Result<Ending, Error>> {
+    ) -> Result<Result<Part, Halt>, Result<Ending, Error>> {
         let places =
             SmallVec::<[_; 8]>::from_iter(member.claims.iter().map(|it| self.keys().place(&it.id)));
         let shown = self.show(&places);
@@ -146,6 +147,9 @@ impl Owner {
             }
         };
         let changes = changes.ok_or(Ok(Ending::Withdrawn(member.seniority)))?;
+        if let Some(halt) = self.must_await_expiry(&member.claims, &shown, &changes) {
+            return Ok(Err(halt));
+        }
         let growth = growth(&shown, &changes).map_err(|it| Err(Error::NotApplied(it)))?;
         let changes = member.claims.iter().zip(changes);
         let changes = SmallVec::<[_; 8]>::from_iter(
@@ -173,7 +177,7 @@ impl Owner {
                 None => change,
             });
         }
-        Ok(part)
+        Ok(Ok(part))
     }
 
     /// What a function is shown of the keys at these places.

@@ -7,10 +7,12 @@ use futures_util::future::try_join;
 
 use super::keys::{Keeping, Key};
 use super::{Halt, Owner};
+use crate::composite::transaction::scheduler::{Claim, Shown};
 use crate::composite::transaction::status::{self, Edit};
 use crate::error::Error;
 use crate::transactions::cleanup::Cleanup;
 use crate::transactions::status::{AttemptId, StatusCopy};
+use crate::transactions::version::{Change, MAX_UNLOCKED};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::clock::CLOCK_AGREEMENT;
 use quorate_protocol::time::{Micros, SECOND};
@@ -88,11 +90,25 @@ impl Owner {
     }
 
     /// How far ahead the attempt takes effect. It leaves itself time to lock, and more after each deadline that has
-    /// overtaken it, or a transaction whose many keys keep expiring would starve. One with a single deadline, such as
-    /// a late renewal, first tries to be in time.
+    /// overtaken it, or a transaction whose many keys keep expiring would starve. One that may renew a value first tries
+    /// to be in time.
     fn lead(&self) -> Micros {
-        let has_several = self.keys().iter().filter(|it| it.is_timed()).nth(1).is_some();
-        let tries = Micros::from(has_several) + Micros::from(self.most(|it| it.overdue));
+        // A snapshot renews nothing, and one that reads many keys would seldom be in time for them all.
+        let narrow = self
+            .members
+            .iter()
+            .filter(|(member, _)| !member.terms.goes_first && member.terms.reads <= MAX_UNLOCKED);
+        let mut claims = narrow.flat_map(|(member, _)| &member.claims);
+        let mut may_renew = || claims.any(|it| it.may_write && self.keys()[&it.id].is_timed());
+        self.time_to_lock(self.has_several_deadlines() && !may_renew())
+    }
+
+    fn has_several_deadlines(&self) -> bool {
+        self.keys().iter().filter(|it| it.is_timed()).nth(1).is_some()
+    }
+
+    fn time_to_lock(&self, counts_first_try: bool) -> Micros {
+        let tries = Micros::from(counts_first_try) + Micros::from(self.most(|it| it.overdue));
         tries.saturating_mul(3 * self.round()).min(self.patience())
     }
 
@@ -102,7 +118,7 @@ impl Owner {
             return Ok(cutoff);
         }
         let times = self.deadlines.clock.read(&self.handle, key, self.began).await?;
-        self.deadlines.earlier = times.earlier;
+        (self.deadlines.earlier, self.deadlines.later) = (times.earlier, times.later);
         Ok(*self.deadlines.cutoff.insert(times.later + self.lead()))
     }
 
@@ -113,9 +129,11 @@ impl Owner {
             return;
         };
         let cutoff = self.cutoff(timed).await;
+        self.deadlines.expiring = if cutoff.is_ok() { self.few_expiring() } else { Vec::new() };
         let (handle, earlier) = (&self.handle, self.deadlines.earlier);
         let longest = earlier + CLOCK_AGREEMENT * 3 / 2 + self.lead();
-        let left_out = cutoff.as_ref().map(|cutoff| self.few_expiring(*cutoff)).unwrap_or_default();
+        // No renewal would have locked its key by then.
+        let too_soon = self.deadlines.later + self.time_taken().min(self.round());
         for key in self.turns.keys_mut().all.iter_mut().filter(|key| key.is_timed()) {
             let found = key.found.as_mut().expect("it has a deadline");
             let from = found.version.deletable_from().expect("it has a deadline");
@@ -123,7 +141,12 @@ impl Owner {
             let fault = match (&cutoff, found.prepare.is_some()) {
                 (Err(error), true) => error.clone().into(),
                 (Err(_), false) => continue,
-                _ if left_out.binary_search(&key.id).is_ok() => expiring(),
+                (&Ok(cutoff), _)
+                    if self.deadlines.expiring.binary_search(&key.id).is_ok()
+                        && found.version.deadline() <= Some(cutoff.max(too_soon)) =>
+                {
+                    expiring()
+                }
                 (&Ok(cutoff), _) if found.version.deadline() > Some(cutoff) => continue,
                 // It can't be taken for absent, and would fail the validation.
                 (Ok(_), false) => Halt::must_lock(handle, key.id),
@@ -139,11 +162,16 @@ impl Owner {
         }
     }
 
+    fn time_taken(&self) -> Micros {
+        (self.handle.now().steady - self.began.steady).min(self.patience())
+    }
+
     /// The keys that may expire before they are locked, or can't be deleted yet, if their members are the lesser part.
     /// Those wait alone, but only once, or one whose many keys keep expiring would be left out each time.
-    fn few_expiring(&self, cutoff: Micros) -> Vec<Id> {
+    fn few_expiring(&self) -> Vec<Id> {
         // The more keys it has, the longer it has taken to prepare them, and will to lock them.
-        let locked = cutoff + (self.handle.now().steady - self.began.steady).min(self.patience());
+        let locking = self.time_to_lock(self.has_several_deadlines()) + self.time_taken();
+        let locked = self.deadlines.later + locking;
         let is_expiring = |key: &&Key| {
             let version = || &key.found().version;
             key.is_timed()
@@ -152,5 +180,35 @@ impl Owner {
         };
         let keys = Vec::from_iter(self.keys().iter().filter(is_expiring).map(|key| key.id));
         if self.lesser_part(&keys) == Some(0) { keys } else { Vec::new() }
+    }
+
+    /// Present if a member must wait alone, since it has found some of those keys and renews or deletes none.
+    pub(super) fn must_await_expiry(
+        &self,
+        claims: &[Claim],
+        shown: &[Shown],
+        changes: &[Option<Change>],
+    ) -> Option<Halt> {
+        let mut from = None;
+        for ((claim, shown), change) in claims.iter().zip(shown).zip(changes) {
+            if self.deadlines.expiring.binary_search(&claim.id).is_err() {
+                continue;
+            }
+            let keys = self.keys();
+            let found = &keys[&claim.id].found().version;
+            let outlasts =
+                |deadline: Option<Micros>| deadline.is_none_or(|it| Some(it) > found.deadline());
+            if outlasts(shown.version.deadline()) {
+                // An earlier member has renewed or deleted it.
+                continue;
+            } else if change
+                .as_ref()
+                .is_some_and(|it| outlasts(it.content.as_ref().and_then(|it| it.deadline)))
+            {
+                return None;
+            }
+            from = from.max(found.deletable_from());
+        }
+        Some(Halt::Expiring(self.handle.now().steady + (from? - self.deadlines.earlier)))
     }
 }

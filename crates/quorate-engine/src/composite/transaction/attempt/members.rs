@@ -161,7 +161,7 @@ impl Owner {
     }
 
     /// Ends the part of a member that this attempt does not commit, or may not have.
-    fn dismiss(&mut self, (mut member, part): (Member, Part), halt: &Halt) {
+    pub(super) fn dismiss(&mut self, (mut member, part): (Member, Part), halt: &Halt) {
         let error = match halt {
             Halt::Unknown(id, error) if part == Part::Writes => {
                 Error::undecided(TransactionId::Attempt(*id), error.clone())
