@@ -181,3 +181,8 @@ The smallest cluster that has transactions across groups is twenty two-core serv
 In the second of a return their p99 rose from about 130 ms to 350, and to 550 after the power loss. The run was of the `quick` profile, and took 6 core-hours. So either the cause needs forty servers and sixteen gateways, or a fix since 4400d14c has ended it. The run of the whole peak below asks again.
 
 The only calls that failed were 1,442 that one machine never sent. Its host took 34% of its time, and the other three's 2%.
+
+## The peak with rate limits, an outage and a backup: 06387ae0
+
+The question is whether the brief's peak is now carried with no failed call, while a tenth of the payers have rate limits, a provider leaves and returns, and `backup --follow` adds its points. One machine has a fifth of the cores that this takes.
+The machines are the forty servers and sixteen gateway machines of the method above, and one more for the backup.
