@@ -186,3 +186,5 @@ The only calls that failed were 1,442 that one machine never sent. Its host took
 
 The question is whether the brief's peak is now carried with no failed call, while a tenth of the payers have rate limits, a provider leaves and returns, and `backup --follow` adds its points. One machine has a fifth of the cores that this takes.
 The machines are the forty servers and sixteen gateway machines of the method above, and one more for the backup.
+
+Those runs left a second question: is it only the four cores of the payments' home that fail calls? So the gateway machines were then replaced by sixteen with eight cores.
