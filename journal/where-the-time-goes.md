@@ -188,3 +188,7 @@ The question is whether the brief's peak is now carried with no failed call, whi
 The machines are the forty servers and sixteen gateway machines of the method above, and one more for the backup.
 
 Those runs left a second question: is it only the four cores of the payments' home that fail calls? So the gateway machines were then replaced by sixteen with eight cores.
+
+## A national load again: 0eb798b4
+
+The peak is carried on gateway machines of eight cores, so the question is whether the national load now is, on the same 120 servers and 64 gateways as before. No smaller cluster has its 120 sockets in each gateway.
