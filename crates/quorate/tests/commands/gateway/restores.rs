@@ -1,6 +1,7 @@
 //! Gateways that run on while their group's disks are restored. They get there before
 //! `cluster restore` does.
 
+use std::io::{BufRead, Write};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -130,15 +131,27 @@ fn a_gateway_splits_no_transaction_that_was_open_in_a_restored_copy() {
     let value = |peer: &mut Peer, key: String| -> u64 {
         insist(peer, &format!("INCRBY {key} 0"))[1..].parse().unwrap()
     };
+    let address = old.address;
+    let connect = move || {
+        let mut payer = Peer::connect(address);
+        payer.ask("CLIENT SETINFO LIB-NAME test");
+        payer
+    };
+    let is_answered = |Peer(stream): &mut Peer, command: &str| {
+        stream.get_mut().write_all(format!("{command}\r\n").as_bytes()).is_ok()
+            && stream.read_line(&mut String::new()).is_ok_and(|length| length > 0)
+    };
     thread::scope(|scope| {
         for pair in 0..PAIRS {
-            let (mut payer, stop) = (Peer::connect(old.address), &stop);
+            let (mut payer, stop) = (connect(), &stop);
             let commands = ["MULTI", &format!("INCR a{pair}"), &format!("INCR b{pair}"), "EXEC"]
                 .map(String::from);
             scope.spawn(move || {
-                payer.ask("CLIENT SETINFO LIB-NAME test");
                 for _ in (0..100_000).take_while(|_| !stop.load(Relaxed)) {
-                    commands.iter().for_each(|command| drop(payer.ask(command)));
+                    // It reads one line for each command, and so pipelines. A write that times out retires it.
+                    if !commands.iter().all(|command| is_answered(&mut payer, command)) {
+                        payer = connect();
+                    }
                     // Otherwise they would all share one attempt, which may be between its locks.
                     thread::sleep(std::time::Duration::from_micros(300 * pair as u64));
                 }
