@@ -182,13 +182,66 @@ In the second of a return their p99 rose from about 130 ms to 350, and to 550 af
 
 The only calls that failed were 1,442 that one machine never sent. Its host took 34% of its time, and the other three's 2%.
 
-## The peak with rate limits, an outage and a backup: 06387ae0
+## The peak with rate limits, an outage and a backup: 0eb798b4
 
 The question is whether the brief's peak is now carried with no failed call, while a tenth of the payers have rate limits, a provider leaves and returns, and `backup --follow` adds its points. One machine has a fifth of the cores that this takes.
-The machines are the forty servers and sixteen gateway machines of the method above, and one more for the backup.
+The machines are the forty servers and sixteen gateway machines of the method above, and one more for the backup. The first runs left a second question: is it only the four cores of the payments' home that fail calls? So the gateway machines were then replaced by sixteen with eight cores.
 
-Those runs left a second question: is it only the four cores of the payments' home that fail calls? So the gateway machines were then replaced by sixteen with eight cores.
+The gateways and the backup were a release build, with switches for the trials below. The servers and the generator were the `quick` profile of 06387ae0 throughout, also under the gateways of 0.5.0. It took 105 core-hours, and no answer was wrong.
+**On gateway machines of eight cores, the peak was carried with no failed call.** That is one run. On four cores it nearly was.
+
+| Phase | It took | The limit | Gateway machines' time | Why the last were last |
+|---|---|---|---|---|
+| Write 20 million keys | 46/47/48 s | 5 s, or 18 s with the tunnels | 15, 18, 0, 2, 63 | All alike |
+| 0.5.0 on four cores, with no rate limits, for 15 s | Get: p50 14/38/55 ms, p99 33/141/227. Payment: 102, 241. No error, and 504 failed calls at one machine in a second run | 3.5 and 10.5 ms. 9.9 cores | 19, 44, 0, 4, 32 | Slower processors, whose four cores were a fifth idle |
+| 0.5.0 on four cores, for 20 s | Payment: p50 578. **A quarter of the payments failed** | | 19, 43, 0, 4, 34 | More work: the home's machine was 14% idle |
+| Now on four cores, for 125 s, with a provider cut off for 25 | Get: 22/32/34, 99/166/1,360. Payment: 178, 537. **One call and 24 payments failed,** of 30 million and 250,000, and 111 more payments in the cold start | | 20, 44, 0, 5, 31 | More work: the home's two client threads ran for 0.82 of a core, and waited for one as long. Of the 24, six failed within 8 s of the return, and 17 in one second 15 s after it |
+| Now on eight cores, for 125 s, with a backup. A provider was cut off for 20 s, and later lost its power for 20 | Get: 16/32/54, 61/101/262. Put: 35, 117. Payment: 131, 385. **No call or payment failed, nor did any in the cold start** | | 11, 22, 0, 9, 56 | A slower machine, which lost 26%. A payment's p99 was about 300 ms in a calm second, and 761 in the worst |
+
+In the last run the liars' machines spent 15, 24, 3, 9 and 49% of their time in those ways. The honest servers' records were too large to fetch.
+The backup added a point in each minute: one during the cut, and one as the servers came back. Their holds lasted 194 and 128 ms. In shorter runs of the peak the longest was 620 ms, and no point was skipped. That is four groups, so the target's 48 are not shown.
+
+### A wrong guess, and what each change gains
+
+The first runs of the new gateways failed 8 to 17% of the payments, even with no rate limits, where 0.5.0 failed none. That looked like a regression by [the new routing](where-calls-run.md#a-busy-home), which spreads followers over many gateways and doubles a home's fixed costs.
+But those gateways were of the `quick` profile, and the home's machine is so nearly full that a tenth more CPU decides. With a release build of the next commits, such payments passed. Turning the routing's parts off was worse in every run but one.
+
+Each cell is one run of 12 s with rate limits, on four cores. It has the payments that failed at one machine, of 2,125 with the warm-up, and then the calls that failed at the home's.
+
+| Gateways | First | Second | Third |
+|---|---|---|---|
+| As they are | 0, 0 | 15, 21,000 | 44, 31,000 |
+| The home's own callers stay on its thread | 6, 11,000 | 56, 76,000 | 44, 38,000 |
+| The same, and it goes by CPU time in place of time awake | 194, 57,000 | 80, 63,000 | 1, 14,000 |
+| It leaves no followers | 358, 3,900 | | |
+| Neither moves | 111, 69,000 | | |
+
+A different machine was the home in most runs, and that matters as much as the design. The machines also did not wait for each other between runs, so a slow one's runs overlap the others' next ones.
+On eight cores, 0.5.0 and the new gateways each failed no payment in two runs of 15 s, although one machine that lost 44% failed 52,000 calls in one of the new ones. In the third pair two such machines lagged by a run, so that the new gateways had 0.5.0's for their homes. Nearly half of the payments were then refused.
+
+### What stands in the way
+
+- **All payments share one home, which is the first in the roster whatever its machine.** 2,000 a second take two thirds of a core, which is 330 µs each where the limit is 135 for all processes. Its own callers, their generator and the tunnel take most of the other three cores.
+- **A machine that loses a third of its time fails its own callers,** since a gateway has no quorum to hide behind.
+- **Sending** still takes twice as long as computing, and the tunnels are over half of it.
 
 ## A national load again: 0eb798b4
 
 The peak is carried on gateway machines of eight cores, so the question is whether the national load now is, on the same 120 servers and 64 gateways as before. No smaller cluster has its 120 sockets in each gateway.
+It ran once, for 50 s and 99 core-hours, with the release build above for the gateways and the honest servers. It had no backup and no rate limits. **The load is still not carried.** No answer was wrong, in 70 million.
+
+| Phase | Calls served a second, of 1,190,000 | Transfers, of 8,800 | To the one merchant, of 1,200 |
+|---|---|---|---|
+| 0bdc85c1, on other machines | 1,043,000 | 8,213 | 146 |
+| 32 s with no fault | 1,155,000, and 640 failed | 8,014 | 637 |
+| 12 s with a provider cut off | 1,096,000, and 11,400 failed | 6,920 | 255 |
+| The 6 s after its return | 1,195,000, and 505 failed | 8,342 | 1,263 |
+
+The servers spent 10, 28, 3, 7 and 49% of their time in the five ways, and the gateway machines 13, 27, 0, 10 and 50. All took 197 cores, where the limit is 49. The median machine's gets had a p50 of 33 ms, and the 90th percentile's 2,800.
+
+- **The calls that are missing queued at slow machines.** The slowest three lost 35 to 53% to their hosts. The busiest connection thread and the busiest client thread ran all of the time.
+- **The 640 failures a second were spread evenly over all machines,** and only hot keys' writes had no p99. That fits one group's home on a slow machine, which now keeps its hot keys however busy it is. It was not traced.
+- **The merchant's payments came and went in bursts** of 0 to 2,000 a second. Half of their errors were refusals for overload, and half deadlines at held keys.
+- **The cut halved the rate for about 4 s.** A group then needs all seven honest servers, and some of those had lost half of their time. It was not traced further.
+
+So at both sizes the next limit is the same: a home is chosen by its place in the roster, and not by its speed. Choosing by speed would be a new mechanism, and was not built.
