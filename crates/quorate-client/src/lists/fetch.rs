@@ -17,27 +17,38 @@ use crate::{Client, Error};
 
 /// How many pages a call gets at once, and how many bytes.
 const AT_ONCE: (usize, usize) = (512, 4 << 20);
-/// So many calls that get pages at once fit in the room of one bulk job.
-const CALLS: usize = 32;
+
+/// How many such calls fit in the room of one bulk job.
+#[derive(Clone, Copy)]
+pub(crate) enum Calls {
+    Many = 32,
+    /// For the one call at a time that fetches much of a whole list.
+    Two = 2,
+}
 
 /// A permit for each page that a client's calls get at once, so that its other operations wait behind no more.
 /// They must fill the round trip to distant servers.
 pub(super) struct Gets {
     permits: Arc<Semaphore>,
-    per_call: usize,
+    total: usize,
 }
 
 impl Gets {
     pub(super) fn new(room: Room) -> Self {
-        let permits = room.count(0).min(CALLS * AT_ONCE.0);
-        Self { permits: Semaphore::new(permits).into(), per_call: permits.div_ceil(CALLS) }
+        let total = room.count(0).min(Calls::Many as usize * AT_ONCE.0);
+        Self { permits: Semaphore::new(total).into(), total }
+    }
+
+    fn per_call(&self, calls: Calls) -> usize {
+        (self.total / calls as usize).clamp(1, AT_ONCE.0)
     }
 
     fn turn(
         &self,
         pages: usize,
+        calls: Calls,
     ) -> impl Future<Output = Result<OwnedSemaphorePermit, AcquireError>> + use<> {
-        self.permits.clone().acquire_many_owned(pages.min(self.per_call) as u32)
+        self.permits.clone().acquire_many_owned(pages.min(self.per_call(calls)) as u32)
     }
 }
 
@@ -53,13 +64,14 @@ pub(super) async fn fetch(
     client: impl Fn() -> Client,
     names: &BTreeSet<Vec<u8>>,
     pages: &Pages,
+    calls: Calls,
 ) -> Result<bool, Error> {
     let (mut wanted, mut is_current) = (pages.wanted(), true);
     let own = client();
     let _turn = match wanted.len() {
         ..=FEW => None,
         count => {
-            let turn = own.lists().gets.turn(count);
+            let turn = own.lists().gets.turn(count, calls);
             // A hurried write is likely to end as unknown.
             let latest = Now::read().steady + own.timeout_micros() / 2;
             Some(own.spawner().wait_for_room(latest, turn).await?)
@@ -68,7 +80,7 @@ pub(super) async fn fetch(
     // A page is saved with the first head that uses it, and freed after the last. So it is lost only if a get
     // misses it between two that find such a head.
     for _ in 0..2 {
-        let absent = get_pages(&client, wanted, |page, stored| {
+        let absent = get_pages(&client, wanted, calls, |page, stored| {
             pages.supply(page, Some(stored.into()));
             Ok(())
         })
@@ -93,6 +105,7 @@ pub(super) async fn fetch(
 pub(crate) async fn get_pages(
     client: &impl Fn() -> Client,
     wanted: Wanted,
+    calls: Calls,
     mut take: impl FnMut(PageId, Vec<u8>) -> Result<(), Error>,
 ) -> Result<Wanted, Error> {
     let largest = wanted.iter().map(|(_, bytes)| *bytes).max().unwrap_or(1);
@@ -101,8 +114,8 @@ pub(crate) async fn get_pages(
         let name = client.lists().name(Record::Page(wanted.0));
         client.get_content(name).map_ok(move |found| (wanted, found))
     });
-    let most = (AT_ONCE.1 / largest).min(client().room().count(0) / CALLS);
-    let mut gets = gets.buffer_unordered(most.clamp(1, AT_ONCE.0));
+    let most = (AT_ONCE.1 / largest).min(client().lists().gets.per_call(calls));
+    let mut gets = gets.buffer_unordered(most.max(1));
     let mut absent = Vec::new();
     while let Some((wanted, found)) = gets.try_next().await? {
         match found {
@@ -120,7 +133,7 @@ fn hundreds_of_calls_get_their_pages_in_one_round_trip_and_leave_room_for_others
     let calls_at_once = |max_in_flight| {
         let gets =
             Gets::new(Room::new(&crate::config::Tuning { max_in_flight, ..Default::default() }));
-        Vec::from_iter((0..9999).map_while(|_| gets.turn(50).now_or_never())).len()
+        Vec::from_iter((0..9999).map_while(|_| gets.turn(50, Calls::Many).now_or_never())).len()
     };
     assert!((300..400).contains(&calls_at_once(None)));
     assert!((1024..=2048).contains(&(50 * calls_at_once(4096.try_into().ok()))));

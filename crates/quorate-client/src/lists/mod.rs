@@ -27,7 +27,7 @@ use quorate_engine::envelope::{Content, Kind, Space};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::record::Id;
 
-pub(crate) use self::fetch::get_pages;
+pub(crate) use self::fetch::{Calls, get_pages};
 pub use self::pager::Pager;
 pub(crate) use self::whole::{LARGEST, LARGEST_PUT, Replacement, join};
 use crate::room::Room;

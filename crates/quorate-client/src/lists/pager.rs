@@ -19,7 +19,7 @@ use quorate_protocol::time::{Micros, Now};
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::fetch::fetch;
+use super::fetch::{Calls, fetch};
 use super::plan::{Changed, Plan, Records};
 use super::turns::{Crowd, MOST_TAKEN, Wait};
 use super::{Record, check_head, lock, slots};
@@ -226,7 +226,7 @@ impl Pager {
             self.0.client.sweep_for_spill();
         }
         let holders = lock(&self.0.holders).clone();
-        fetch(|| self.client(), &holders, pages).await
+        fetch(|| self.client(), &holders, pages, Calls::Many).await
     }
 
     /// Notes which of these keys have held long lists.

@@ -9,7 +9,7 @@ use quorate_commands::{List, Pages};
 use quorate_engine::composite::{Answer, Call, Runtime};
 use quorate_protocol::time::{Micros, SECOND};
 
-use super::fetch::fetch;
+use super::fetch::{Calls, fetch};
 use super::{Record, lock};
 use crate::client::Direct;
 use crate::collections::reason_of;
@@ -107,7 +107,8 @@ impl Client {
             let is_current = self.spawner().spawn(async move {
                 let is_large = pages.wanted().len() > FEW_PAGES;
                 let _turn = if is_large { Some(client.lists().bulk.lock().await) } else { None };
-                fetch(|| client.clone(), &names, &pages).await
+                let calls = if is_large { Calls::Two } else { Calls::Many };
+                fetch(|| client.clone(), &names, &pages, calls).await
             });
             if !is_current.await.map_err(Error::into_not_applied)? {
                 found = Direct(self).start(self.id(name), Call::Get).await?;

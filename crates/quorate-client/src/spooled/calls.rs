@@ -10,7 +10,7 @@ use quorate_commands::{List, PageId, Pages};
 
 use super::elements::sections;
 use super::{DAMAGED, Elements, Head, MOST_IN_MEMORY, Whole, failed};
-use crate::lists::{LARGEST, Replacement, get_pages, join};
+use crate::lists::{Calls, LARGEST, Replacement, get_pages, join};
 use crate::spool::{Place, Spool};
 use crate::{Client, Content, Entry, Error, MAX_VALUE, Version};
 use quorate_engine::composite::Answer;
@@ -51,7 +51,10 @@ impl Client {
                     pages.supply(page, Some(stored.into()));
                     Ok(())
                 };
-                if !get_pages(&|| client.clone(), pages.wanted(), keep).await?.is_empty() {
+                if !get_pages(&|| client.clone(), pages.wanted(), Calls::Many, keep)
+                    .await?
+                    .is_empty()
+                {
                     return Ok(None);
                 }
             }
@@ -111,7 +114,9 @@ impl Client {
                 places.insert(page, spool.push(stored).map_err(failed)?);
                 Ok(())
             };
-            if let Some((absent, _)) = get_pages(&|| self.clone(), wanted, keep).await?.pop() {
+            if let Some((absent, _)) =
+                get_pages(&|| self.clone(), wanted, Calls::Many, keep).await?.pop()
+            {
                 return Ok(Some(absent));
             }
         }
