@@ -21,7 +21,7 @@ Three of the five came from the speed work.
 
 | Find | New | Its file |
 |---|---|---|
-| A renewal that was in time lost its keys | Yes | @1 |
+| A renewal that was in time lost its keys | Yes | [timely-renewal-loses-its-keys](bugs/timely-renewal-loses-its-keys.md) |
 | `MGET`, `EXISTS` and `EVAL` failed while their keys expired | No | [mget-fails-while-its-keys-expire](bugs/mget-fails-while-its-keys-expire.md) |
 | An `MGET` of busy keys timed out | Yes | [mget-of-busy-keys-locks-too-late](bugs/mget-of-busy-keys-locks-too-late.md) |
 | A go-redis pipeline on 9 MB failed on an idle cluster | Yes | [split-wave-outlasts-one-timeout](bugs/split-wave-outlasts-one-timeout.md) |
@@ -34,4 +34,4 @@ One lead is open. At 40 ms beside `backup --follow --every 1s`, 0.5 to 6% of one
 `a_gateway_splits_no_transaction_that_was_open_in_a_restored_copy` broke a pipe. Its payers read one line for each command, although an `EXEC` has three, so they pipeline. Its freeze outlasted their timeout, and the gateway [retired their connections](failed-pipelines.md), as it must.
 They now connect again. The load, the faults and the verdict are the same.
 
-`a_stream_gives_more_lists_than_it_has_room_for` @4
+`a_stream_gives_more_lists_than_it_has_room_for` ran out of time, which showed [a bug](bugs/small-client-reads-whole-lists-page-by-page.md).
