@@ -152,6 +152,38 @@ fn known_issue_clients_that_have_not_met_wait_in_a_circle() {
     assert!(rounds_of_a_circle(false) < 50, "they waited for a turn to lapse");
 }
 
+/// The owner waits some rounds for the first of its 20 busy keys. Meanwhile a rival asks for the last.
+#[test]
+fn an_attempt_with_many_busy_keys_keeps_its_turns_while_one_is_late() {
+    let mut world = World::new();
+    let (owner, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    let mut names = Vec::from_iter((0..20).map(|it| format!("k{it}")));
+    names.sort_by_key(|name| id(Space::User, name.as_bytes()));
+    let (all, first) = (names.join(" "), id(Space::User, names[0].as_bytes()));
+    let meeting = [&rival, &owner].map(|client| {
+        let call = world.set(client, &all, (1, None));
+        world.pass(MILLISECOND);
+        call
+    });
+    world.wait(futures_util::future::try_join_all(meeting)).unwrap();
+    world.pass(50 * MILLISECOND);
+    // This uses up the promises that the owner has kept.
+    names.iter().for_each(|name| world.start(0, name, put(name, vec![1], None)));
+    world.pass(50 * MILLISECOND);
+    world.hold(move |key, ask| ask == Ask::Lock && key == first);
+    let calls = [(&rival, &names[0], 2), (&owner, &all, 3), (&rival, &names[19], 4)].map(
+        |(client, keys, value)| {
+            let call = world.set(client, keys, (value, None));
+            world.pass(3 * MILLISECOND);
+            call
+        },
+    );
+    world.heal();
+    world.wait(futures_util::future::try_join_all(calls)).unwrap();
+    world.pass(SECOND);
+    assert_eq!(world.stored(&names[19]), Some(Content::string(vec![4])), "the rival went first");
+}
+
 /// The owner has locked `b` and lost its turn at `a`. The rival keeps that while it waits at `b`.
 #[test]
 fn an_attempt_does_not_wait_with_its_intents_for_a_rival_that_waits_at_those() {

@@ -82,7 +82,10 @@ impl Errand {
         mut self,
         homes: &Arc<Homes>,
     ) -> Result<BoxFuture<'static, Result<Found, Self>>, Self> {
-        if let Operation::Call(Call::Snapshot(snapshot), room) = &mut self.operation {
+        // A snapshot that has a way home locks sooner. Without homes, each gateway would do so for itself.
+        if let Operation::Call(Call::Snapshot(snapshot), room) = &mut self.operation
+            && homes.is_enabled()
+        {
             snapshot.at_home = Some(at_home(homes.clone(), room.another(), self.deadline));
         }
         self.dispatch(homes, true)

@@ -56,6 +56,8 @@ pub(crate) struct Homes {
     state: Mutex<State>,
     /// How many other gateways are in the roster.
     others: AtomicUsize,
+    /// Whether it looks for homes when it meets a rival.
+    is_enabled: AtomicBool,
     met_rival: Notify,
     hosts_transactions: AtomicBool,
     /// What it has last told its origins.
@@ -195,6 +197,7 @@ impl Homes {
             settings,
             state,
             others,
+            is_enabled: false.into(),
             met_rival,
             hosts_transactions,
             share,
@@ -216,6 +219,10 @@ impl Homes {
     /// How many descriptors its links may need.
     pub(crate) fn links(&self) -> usize {
         2 * self.others.load(Relaxed)
+    }
+
+    pub(super) fn is_enabled(&self) -> bool {
+        self.is_enabled.load(Relaxed)
     }
 
     /// Whether it knows of no other gateway, so that every write runs here.
@@ -323,6 +330,7 @@ impl Homes {
 
     /// Runs for ever, for a gateway that takes links at `address`.
     pub(crate) async fn keep_up(self: Arc<Self>, address: SocketAddr) {
+        self.is_enabled.store(true, Relaxed);
         tokio::join!(self.note_rivals(), self.take_part(address), self.review_share());
     }
 

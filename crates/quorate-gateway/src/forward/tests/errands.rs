@@ -20,9 +20,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::{PATIENCE, gateway, gateway_of, gateway_with, served_gateway};
+use crate::action::KeyAction;
 use crate::budget::{Account, Budget};
 use crate::call::Call;
 use crate::clients::tests::of_silent_groups;
+use crate::command::Gather;
 use crate::forward::errand::Errand;
 use crate::forward::homes::Links;
 use crate::forward::hot::Kind;
@@ -35,6 +37,7 @@ use crate::judge::{Caller, Judge};
 use crate::order::{Arrivals, Cutoffs, Reach, Received};
 use crate::outcome::Failure;
 use crate::resp::Reply;
+use crate::snapshot::Snapshot;
 use crate::store::Operation;
 use crate::transaction::Transaction;
 
@@ -491,4 +494,20 @@ async fn hot_keys_follow_a_new_map_to_their_new_home() {
     // The first tick is due at once, and the second is not.
     _ = timeout(homes.settings.tick() / 2, homes.clone().keep_up(address)).await;
     assert!(names.iter().any(leaves) && !names.iter().all(leaves));
+}
+
+#[tokio::test]
+async fn a_snapshot_has_no_way_home_at_a_gateway_without_homes() {
+    let (homes, _cluster) = gateway(Role::Writer);
+    let has_way_home = || {
+        let snapshot = Snapshot::new(&["a".into()], KeyAction::GetIfString, Gather::List);
+        let room = Account::new(Budget::new(0)).reservation();
+        let operation = Operation::Call(Call::Snapshot(snapshot.into()), room);
+        let errand = Errand { key: "a".into(), operation, deadline: Instant::now() + PATIENCE };
+        let kept = errand.send(&homes).err().expect("it starts here").operation;
+        matches!(kept, Operation::Call(Call::Snapshot(it), _) if it.at_home.is_some())
+    };
+    assert!(!has_way_home());
+    _ = timeout(Duration::ZERO, homes.clone().keep_up(([127, 0, 0, 1], 1).into())).await;
+    assert!(has_way_home());
 }

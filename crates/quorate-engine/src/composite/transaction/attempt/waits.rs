@@ -33,7 +33,7 @@ impl Owner {
         is_open: impl Fn() -> bool,
     ) -> Result<(), Halt> {
         let (mut next_look, mut blocked_since) = (None, None);
-        let mut gave_way = self.handle.now().steady;
+        let (mut looked, mut rounds_waited) = (self.handle.now().steady, 0);
         poll_fn(|context| {
             let found = found.poll_unpin(context);
             if found.is_ready() || !is_open() {
@@ -51,13 +51,18 @@ impl Owner {
                     sought.iter().for_each(|id| keys.give_up(&self.handle, id, Halt::Blocked));
                     return Poll::Ready(Ok(()));
                 }
-            } else if now >= gave_way + 2 * round {
-                gave_way = now;
-                self.turns.give_way(|key| self.is_contested(key));
+            } else if now >= looked + 2 * round {
+                (looked, rounds_waited) = (now, rounds_waited + 2);
+                // The last of many turns is late without any circle, and to give up the others would starve the attempt.
+                let contested = self.keys().iter().filter(|it| self.is_contested(&it.id)).count();
+                if 2 * rounds_waited >= contested {
+                    rounds_waited = 0;
+                    self.turns.give_way(|key| self.is_contested(key));
+                }
             }
             // Word of a rival wakes no task.
             let time =
-                if self.turns.terms.is_merged { now + 1 + round / 8 } else { gave_way + 2 * round };
+                if self.turns.terms.is_merged { now + 1 + round / 8 } else { looked + 2 * round };
             next_look.insert(self.handle.sleep_until(time)).poll_unpin(context).map(Ok)
         })
         .await
