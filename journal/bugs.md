@@ -25,7 +25,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | | Bug | A likely cure |
 |---|---|---|
 | Starving merchant | Beside saturating payments among its customers, a merchant lost 64% of its own where they lost 44%. At 60% of saturation some still failed in bursts, on cores that lost half of their time. On dozens of busy gateways 0.5.0 served 146 of 1,200 a second | With [the changes of routing](where-calls-run.md#a-busy-home) it [serves 637](where-the-time-goes.md#a-national-load-again-0eb798b4). [Bounding the wait for payers](waiting-in-attempts.md#keys-that-rivals-have) did not cure it |
-| Wide reads without homes | Each gateway locks an `MGET`'s busy keys for itself. Nine in ten such reads time out, where [four or five did](bugs/mget-of-busy-keys-locks-too-late.md) before the work on 0.5.1's speed | Have an attempt with many contested keys give way later, and give a snapshot no locker without homes |
+| Wide reads without homes | Each gateway locks an `MGET`'s busy keys for itself. A quarter to a half of such reads time out, as on 0.5.0. Gateways that can't reach their homes [still lock sooner](bugs/wide-attempts-keep-giving-way.md), which fails more | Lock sooner only while the home can be reached. More passes before the lock also helped |
 | Slow scripts at a home | All callers of one gateway share one connection's workers there. A home [declines only followers](bugs/home-fails-what-its-origin-could-run.md) whose scripts are slow | Give each of an origin's callers workers of its own |
 | Circles | An attempt gives way only at keys where it has lately met a rival, so a first meeting can still wait for a turn to lapse | [Give way](bugs/updates-and-transactions-wait-in-a-circle.md) at every key of a small attempt |
 | Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | A script's first calls [now go home](bugs/first-calls-of-a-script-never-go-home.md). Finding the home still takes a third of the timeout or more |

@@ -20,8 +20,4 @@ If other keys have changed by then, it locks all, and remembers all as busy for 
 
 **Not tried.** The tester proposed to lock at once in a nested read. By reasoning, that locks a part, reads the rest and then locks all, which is one lock more.
 
-**What is left.** Four gateways with `--no-homes`, 20 ms from the servers, failed 51 of 55 `MGET`s of 20 keys that got 80 increments a second. The build from before the work on speed failed 40 of 79 and 33 of 81, and more increments.
-The guess was that a snapshot which has a locker locks too soon. But with no locker, and so by 0.5.0's rules, 50 of 56 still failed, and that change was dropped.
-
-A later trace found two causes, of which the first hid the second. [The cure for circles](updates-and-transactions-wait-in-a-circle.md) has an attempt give up its turns after every two rounds of waiting, and among 20 busy keys one is nearly always that late. And a snapshot has a locker, and so locks sooner, even where no home can take the read.
-In one run side by side, 39 of 47 failed. With a round of waiting for every two contested keys 35 of 54 did, and with no locker as well 22 of 82. The build from before both causes failed 21 of 83. Neither change has been made yet.
+**What it cost.** Gateways with `--no-homes` locked sooner too, each for itself. That was one of [two causes of their timeouts](wide-attempts-keep-giving-way.md).
