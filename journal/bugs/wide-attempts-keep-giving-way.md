@@ -18,6 +18,8 @@ These ran side by side, once, on eight cores of which the host took half. The la
 | With the longer wait | 35 of 54 | 52 of 1,392 |
 | Also with no locker | 22 of 82 | 9 of 1,410 |
 
+The final debug build then failed 35 of 73, 19 of 88 and 29 of 83, where the faster build from before failed 19 of 100 and 22 of 95. So a smaller loss may remain.
+
 **Tests.** `an_attempt_with_many_busy_keys_keeps_its_turns_while_one_is_late`, which failed without the longer wait, and `a_snapshot_has_no_way_home_at_a_gateway_without_homes`.
 
 **Cost.** A true circle lasts longer if the attempt that must give way has over four contested keys, at worst until a turn lapses, as in 0.5.0. A lone gateway with `--no-homes` makes 0.5.0's passes again before it locks.
