@@ -29,9 +29,11 @@ Three of the five came from the speed work.
 
 One lead is open. At 40 ms beside `backup --follow --every 1s`, 0.5 to 6% of one merchant's payments were refused, and no control was run.
 
-## Two tests that failed on an overloaded machine
+## Three tests that failed on an overloaded machine
 
 `a_gateway_splits_no_transaction_that_was_open_in_a_restored_copy` broke a pipe. Its payers read one line for each command, although an `EXEC` has three, so they pipeline. Its freeze outlasted their timeout, and the gateway [retired their connections](failed-pipelines.md), as it must.
 They now connect again. The load, the faults and the verdict are the same.
 
 `a_stream_gives_more_lists_than_it_has_room_for` ran out of time, which showed [a bug](bugs/small-client-reads-whole-lists-page-by-page.md).
+
+`a_wrong_clock_expires_nothing_early_and_serves_nothing_late` got a right answer where it expects an error, in CI and in 1 of 192 runs. Its skewed replicas changed the clock in `Found`, but not in `Tell`. One such reply gives the client a second right clock, which is enough. They now change both.

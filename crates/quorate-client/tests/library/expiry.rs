@@ -22,9 +22,12 @@ impl Meddler for Skewed {
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
         replica.poll(now, outputs);
         for output in outputs {
-            if let Output::Reply(_, Reply::Found { found, .. }) = output {
-                found.clock = now.wall.saturating_add_signed(1000 * self.0.load(SeqCst));
-            }
+            let clock = match output {
+                Output::Reply(_, Reply::Found { found, .. }) => &mut found.clock,
+                Output::Reply(_, Reply::Tell { clock, .. }) => clock,
+                _ => continue,
+            };
+            *clock = now.wall.saturating_add_signed(1000 * self.0.load(SeqCst));
         }
     }
 }
