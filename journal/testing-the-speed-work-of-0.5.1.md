@@ -37,3 +37,4 @@ They now connect again. The load, the faults and the verdict are the same.
 `a_stream_gives_more_lists_than_it_has_room_for` ran out of time, which showed [a bug](bugs/small-client-reads-whole-lists-page-by-page.md).
 
 `a_wrong_clock_expires_nothing_early_and_serves_nothing_late` got a right answer where it expects an error, in CI and in 1 of 192 runs. Its skewed replicas changed the clock in `Found`, but not in `Tell`. One such reply gives the client a second right clock, which is enough. They now change both.
+That failure did not come back in 1,080 runs, with 24 at a time on eight crowded cores. Three of them failed an earlier step, where two wrong clocks need the fourth member's answer within a second. One that was looked at had taken 4 s to get there, which fits a stalled member. That was not traced further.
