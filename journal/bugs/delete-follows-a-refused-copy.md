@@ -10,8 +10,10 @@
 To count every oversized `SET` with options was simpler, but `SET ... EX` of one large value would then retire a shared connection.
 
 **The same kind elsewhere.** A blocking pop with a long name or over 1,024 keys held nothing. Nor did a queued `SET ... GET` in a transaction that was too large. Both do now.
-The parser still misses `GET` in an inline `SET` that it has no memory for, or in one that it refuses at or after that word.
 
-**Test.** `a_delete_does_not_follow_a_copy_or_a_script_that_is_too_large_to_run`.
+**A `GET` before the refusal.** That fix looked only at the words behind the one that was refused. So it missed `SET k v GET IFEQ` with over 1 MiB to compare, a `SET` of over 16,384 words, and one for which memory ran out at or after its `GET`.
+A lack of memory already halts an ordered pipeline, so that last way was open only to unordered ones. The parser now also looks at the words that it holds, and one function decides how each discarded word is read. It no longer takes a key or a value `get` for the option.
+
+**Tests.** `a_delete_does_not_follow_a_copy_or_a_script_that_is_too_large_to_run`, and `a_refused_set_shows_its_get_wherever_it_is_refused`, which lets the room run out at every byte. The mutant is `refused-set-forgets-its-earlier-get`.
 
 **Cost.** These commands hold every key, so a connection that pipelines is retired at its next write.

@@ -469,13 +469,14 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         let before = self.input.buffer.len();
         let parsed = self.parser.parse(&mut self.input.buffer, room);
         self.consumed = MOST_PINNED.min(self.consumed + before - self.input.buffer.len());
-        // That `SET` has its step already, and the next request may have come with its last word.
+        // The next request may have come with the rest of a refused one.
         if std::mem::take(&mut self.parser.has_discarded_get) {
             self.session.note_oversized(b"get");
             self.hold_lost_read();
         }
         if let Some(name) = self.parser.refused_name.take() {
             self.session.note_oversized(&name);
+            self.hold_lost_read();
         }
         if !matches!(parsed, Ok(None)) {
             self.pipeline.lanes.note_input(self.pipeline.is_refusing());

@@ -63,6 +63,8 @@ pub(crate) enum Violation {
 
 /// The option that makes a `SET` show its key.
 const GET: &str = "get";
+/// A `SET`'s options follow its name, key and value.
+const FIRST_OPTION: usize = 3;
 
 #[derive(Clone, Copy)]
 enum State {
@@ -88,7 +90,7 @@ pub(crate) struct Parser {
     /// The first word of the last refused request. It may come after the refusal, and comes before
     /// the next request or with it.
     pub(crate) refused_name: Option<Bytes>,
-    /// Whether the last refused request was a `SET`, and `GET` has since come among its discarded words.
+    /// Whether the last refused request was a `SET`, and `GET` has come among its words, before the refusal or since.
     pub(crate) has_discarded_get: bool,
     /// Whether the request that it is discarding is a `SET`.
     discards_set: bool,
@@ -98,8 +100,8 @@ pub(crate) struct Parser {
     awaited: usize,
     size: usize,
     refused: bool,
-    /// Whether the next length is that of a request's first word.
-    awaits_name: bool,
+    /// How many words of this request it has taken or discarded.
+    place: usize,
 }
 
 impl Parser {
@@ -114,7 +116,7 @@ impl Parser {
             awaited: 0,
             size: 0,
             refused: false,
-            awaits_name: false,
+            place: 0,
         }
     }
 
@@ -197,8 +199,9 @@ impl Parser {
                 }
                 // Others have taken the room since the word was declared.
                 State::Word(length) if self.size > room => {
-                    self.state = State::Skip(length + 2);
-                    return Ok(Some(self.refuse(Excess::Request(room))));
+                    let refusal = self.refuse(Excess::Request(room));
+                    self.discard(length);
+                    return Ok(Some(refusal));
                 }
                 State::Word(length) => {
                     let Some(terminator) = input.get(length..length + 2) else { return Ok(None) };
@@ -207,12 +210,12 @@ impl Parser {
                     }
                     self.words.push(input.split_to(length).freeze());
                     input.advance(2);
-                    self.state = State::Length;
+                    (self.state, self.place) = (State::Length, self.place + 1);
                 }
                 State::Name(length) => {
                     let Some(name) = input.get(..length) else { return Ok(None) };
                     self.refused_name = Some(Bytes::copy_from_slice(name));
-                    self.state = State::Skip(length + 2);
+                    (self.state, self.discards_set) = (State::Skip(length + 2), is(name, "set"));
                 }
                 State::Option => {
                     let Some(word) = input.get(..GET.len()) else { return Ok(None) };
@@ -226,7 +229,7 @@ impl Parser {
                 }
                 State::Skip(length) => {
                     input.advance(length);
-                    self.state = State::Length;
+                    (self.state, self.place) = (State::Length, self.place + 1);
                 }
             }
         }
@@ -239,7 +242,7 @@ impl Parser {
         if self.is_anonymous && count > MAX_ANONYMOUS_WORDS {
             return Err(Violation::AnonymousCount);
         }
-        (self.awaited, self.awaits_name) = (count.max(0) as usize, true);
+        (self.awaited, self.place) = (count.max(0) as usize, 0);
         self.state = if count > 0 { State::Length } else { State::Start { scanned: 0 } };
         Ok((self.awaited > MAX_WORDS).then(|| self.refuse(Excess::Words(self.awaited))))
     }
@@ -250,13 +253,8 @@ impl Parser {
         }
         let length = length as usize;
         self.awaited -= 1;
-        let is_name = std::mem::take(&mut self.awaits_name) && length <= MAX_NAME;
-        self.state = if is_name { State::Name(length) } else { State::Skip(length + 2) };
         let size = self.size + length + WORD_OVERHEAD;
-        Ok(if self.refused {
-            if self.discards_set && length == GET.len() {
-                self.state = State::Option;
-            }
+        let refusal = if self.refused {
             None
         } else if length > MAX_VALUE {
             Some(self.refuse(Excess::Word(length)))
@@ -264,8 +262,19 @@ impl Parser {
             Some(self.refuse(Excess::Request(room)))
         } else {
             (self.size, self.state) = (size, State::Word(length));
-            None
-        })
+            return Ok(None);
+        };
+        self.discard(length);
+        Ok(refusal)
+    }
+
+    /// Passes over the next word of a refused request, but looks at one that tells whether the request reads.
+    fn discard(&mut self, length: usize) {
+        self.state = match self.place {
+            0 if length <= MAX_NAME => State::Name(length),
+            FIRST_OPTION.. if self.discards_set && length == GET.len() => State::Option,
+            _ => State::Skip(length + 2),
+        };
     }
 
     fn line(&mut self, input: &mut BytesMut, scanned: usize) -> Result<Option<Bytes>, Violation> {
@@ -285,7 +294,6 @@ impl Parser {
 
     fn refuse(&mut self, excess: Excess) -> Parsed {
         (self.size, self.refused) = (0, true);
-        self.discards_set = self.words.first().is_some_and(|name| is(name, "set"));
         self.forget_request(excess)
     }
 
@@ -293,6 +301,9 @@ impl Parser {
         if let Some(name) = self.words.first().filter(|name| name.len() <= MAX_NAME) {
             self.refused_name = Some(Bytes::copy_from_slice(name));
         }
+        self.discards_set = self.words.first().is_some_and(|name| is(name, "set"));
+        let mut options = self.words.iter().skip(FIRST_OPTION);
+        self.has_discarded_get |= self.discards_set && options.any(|word| is(word, GET));
         self.forget_words();
         Parsed::Refused(excess)
     }
@@ -384,6 +395,36 @@ mod tests {
         let mut data = request(&[b"SET", &value[..], &value[..], b"NX"]);
         data.extend_from_slice(b"PING\r\n");
         assert_eq!(events(&data, 999, 100), [Ok(Err(Excess::Word(value.len()))), ping()]);
+    }
+
+    /// The room runs out at each word in turn, as that is declared or while it arrives.
+    #[test]
+    fn a_refused_set_shows_its_get_wherever_it_is_refused() {
+        for (line, reads) in
+            [("SET k v GET EX 9", true), ("SET k v get", true), ("SET get get", false)]
+        {
+            let words = Vec::from_iter(line.split(' '));
+            for data in [request(&words), format!("{line}\n").into_bytes()] {
+                for (roomy, room) in (0..data.len()).flat_map(|at| (0..250).map(move |it| (at, it)))
+                {
+                    let (mut parser, mut input) = (Parser::new(), BytesMut::new());
+                    let mut is_refused = false;
+                    for (at, byte) in data.iter().enumerate() {
+                        input.extend([byte]);
+                        let room = if at < roomy { MAX_REQUEST } else { room };
+                        while let Some(parsed) = parser.parse(&mut input, room).unwrap() {
+                            is_refused |= matches!(parsed, Parsed::Refused(_));
+                        }
+                    }
+                    assert_eq!(parser.refused_name.is_some(), is_refused, "{line} {roomy} {room}");
+                    assert_eq!(
+                        parser.has_discarded_get,
+                        is_refused && reads,
+                        "{line} {roomy} {room}"
+                    );
+                }
+            }
+        }
     }
 
     #[test]
