@@ -14,7 +14,7 @@ use quorate_protocol::time::Micros;
 
 /// So many keys are read at once, whatever they hold.
 const FEW_KEYS: usize = 16;
-/// Of more keys, so many are read before any size is known. Each later wave aims at so many bytes.
+/// Of more keys, so many are read before any size is known. Each later wave aims at so many bytes, or at as many as are kept.
 const FIRST_WAVE: usize = 8;
 pub(super) const WAVE_BYTES: usize = 4 << 20;
 /// Once large values have been dropped, a wave has at most so many times the keys of the last.
@@ -130,7 +130,8 @@ impl Held {
             }
             // A small sample can miss the large values.
             let most = if dropped.is_empty() { usize::MAX } else { size * GROWTH };
-            size = (WAVE_BYTES / (added / size).max(1)).clamp(1, most);
+            let held = if dropped.is_empty() { self.count.live() } else { 0 };
+            size = (WAVE_BYTES.max(held) / (added / size).max(1)).clamp(1, most);
         }
         for (wave, added, of_expired) in dropped {
             bytes.fetch_sub(added, Relaxed);
@@ -210,6 +211,22 @@ fn keys_that_will_pass_the_limit_are_counted_and_not_kept() {
         drop(held);
         assert_eq!(total.load(Relaxed), 0);
     }
+}
+
+#[test]
+fn large_values_that_fit_take_few_waves_and_none_brings_more_than_is_held() {
+    use futures_util::FutureExt;
+
+    let content = Some(crate::envelope::Content::string(vec![0; MAX_VALUE].into()));
+    let value = Version { content, ..Version::missing(Default::default()) };
+    let (held, sizes) =
+        (Held::new(128 << 20, &Total::default()), std::cell::RefCell::new(Vec::new()));
+    let wave = async |keys: Vec<usize>| {
+        sizes.borrow_mut().push(keys.len());
+        keys.iter().map(|_| held.add(&value, 0)).collect()
+    };
+    held.sample_and_run((FIRST_WAVE, 120), wave).now_or_never().unwrap().unwrap();
+    assert_eq!(sizes.into_inner(), [8, 8, 16, 32, 56]);
 }
 
 #[test]
