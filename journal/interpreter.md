@@ -75,4 +75,4 @@ Microseconds inside one script, as the best of five, in the dev profile on a bus
 | 10,000 steps of `gmatch` | 2,500 | 10,800 | 1,200 |
 | 10,000 strings of 1 kB that differ only at their start | 27,000 | 208,000 | 6,600 |
 
-Lua 5.1 hashes only 32 bytes of a long string, so the last row grows with the square of the count. Redis has changed that. Such a script is interrupted like any other.
+Lua 5.1 hashes only 32 bytes of a long string, so the last row grew with the square of the count. Redis has changed that, and [so has Quorate since](bugs/similar-strings-time-a-script-out.md).

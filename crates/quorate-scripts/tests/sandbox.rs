@@ -420,3 +420,24 @@ proptest! {
         prop_assert_eq!(run(&source), Reply::Bulk(own.as_bytes().to_vec().into()));
     }
 }
+
+/// It compares the thread's CPU times, which were a hundredfold apart with Lua's own hash.
+#[test]
+fn strings_that_differ_in_few_bytes_take_no_longer_than_others() {
+    let cpu = |string: &str| {
+        let source = format!(
+            "local all, x = {{}}, string.rep('x', 250)
+            local function name(n) local id = string.char(n % 101, n / 101) return {string} end
+            for n = 1, 10000 do all[name(n)] = n end return all[name(107)]"
+        );
+        let now = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        let began = now();
+        assert_eq!(run(&source), Reply::Integer(107));
+        Duration::try_from(now() - began).unwrap()
+    };
+    let unalike = cpu("(id .. 'x'):rep(84)");
+    for place in [0, 5, 121, 124, 247, 250] {
+        let alike = cpu(&format!("x:sub(1, {place}) .. id .. x:sub({place} + 1)"));
+        assert!(alike < 10 * unalike, "{alike:?} at {place}, against {unalike:?}");
+    }
+}

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorate_client::keys::Role;
 use quorate_client::{Content, History, Kind, Times};
-use quorate_commands::{Anchor, Data, Edition, List, Pages};
+use quorate_commands::{Anchor, Data, Edition, List, PageId, Pages, Value};
 use quorate_protocol::time::{Now, SECOND};
+use quorate_scripts::Limits;
 use tokio::time::Instant;
 
 use super::run::{Ran, Scope, Shown};
@@ -121,31 +124,115 @@ async fn a_get_behind_a_lifetime_finds_no_key_alive_whose_deadline_is_before_tha
     }
 }
 
-/// The script fails on the guess that stands for an element, so a run gets no further than its first missing page.
+/// Runs a script until it is done, as the store gives it the keys and pages that it lacks. Returns its reply, how many runs
+/// that took, and the most keys that one was given.
+fn run_to_its_end(
+    arguments: &[&'static str],
+    value: impl Fn(&str) -> Option<Value>,
+    stored: &BTreeMap<PageId, Bytes>,
+) -> (Reply, usize, usize) {
+    let mut scope = Arc::into_inner(job(arguments).scope).unwrap();
+    let (cpu, mut most) = (Duration::from_secs(3600), 0);
+    for runs in 1.. {
+        let values =
+            Vec::from_iter(scope.keys.iter().map(|key| value(str::from_utf8(&key.name).unwrap())));
+        let histories = vec![History { written_at: None, script_time: None }; values.len()];
+        let limits = Limits { deadline: (Instant::now() + cpu).into(), cpu, memory: 64 << 20 };
+        most = most.max(values.len());
+        let ran = scope.run(&Shown { values, histories }, None, (limits, &|_| true));
+        let wanted = scope.pages.wanted();
+        wanted.iter().for_each(|(page, _)| scope.pages.supply(*page, Some(stored[page].clone())));
+        match ran {
+            _ if !wanted.is_empty() => {}
+            Ran::NeedsKeys(keys, _) => scope.keys = keys.into(),
+            Ran::Done(reply, _) => return (Arc::unwrap_or_clone(reply), runs, most),
+            _ => break,
+        }
+    }
+    panic!("the script has failed")
+}
+
+/// Each script fails on the empty string that stands for a missing element.
 #[tokio::test]
-async fn a_script_that_parses_an_element_of_each_of_many_long_lists_needs_few_runs() {
-    let source = "local sum = 0
-        for _, key in ipairs(KEYS) do sum = sum + redis.call('lindex', key, 2500) end return sum";
-    let job = job(&[source, "8", "a", "b", "c", "d", "e", "f", "g", "h"]);
-    let (pages, mut stored) = (job.scope.pages.clone(), BTreeMap::new());
+async fn a_script_that_parses_elements_of_many_pages_needs_few_runs() {
+    let mut stored = BTreeMap::new();
     let mut long_list = |slot| {
-        let short = Data::List(vec![b"1".to_vec(); 5000]).encode().unwrap();
+        let short = Data::List(vec![format!("[1{:200}]", "").into_bytes(); 5000]).encode().unwrap();
         let mut list = List::open(short.bytes.into()).unwrap();
         let edition = Edition { recovered: Default::default(), time: 1 };
         stored.extend(list.spill((slot, &mut Anchor::default()), (0, edition), |_| true));
         Some(Content { kind: Kind::List, deadline: None, bytes: list.encode().unwrap() })
     };
-    let values = Vec::from_iter((0..8).map(&mut long_list));
-    let histories = vec![History { written_at: None, script_time: None }; 8];
-    let shown = || Shown { values: values.clone(), histories: histories.clone() };
-    let (mut runner, mut ran) = (Runner::new(job, None, None), None);
-    for _ in 0..3 {
-        for (page, _) in pages.wanted() {
-            pages.supply(page, Some(stored[&page].clone()));
-        }
-        ran = Some(poll_fn(|context| runner.poll(context, shown())).await);
+    let lists = Vec::from_iter((0..8).map(&mut long_list));
+    for (source, sum) in [
+        (
+            "local sum = 0 for _, key in ipairs(KEYS) do
+            sum = sum + cjson.decode(redis.call('lindex', key, 2500))[1] end return sum",
+            8,
+        ),
+        (
+            "local sum = 0 for at = 100, 4000, 100 do
+            sum = sum + cjson.decode(redis.call('lindex', KEYS[1], at))[1] end return sum",
+            40,
+        ),
+        (
+            "local sum = 0 for at = 100, 4000, 100 do
+            sum = sum + cjson.decode(redis.call('lrange', KEYS[1], at, at)[1])[1] end return sum",
+            40,
+        ),
+    ] {
+        let arguments = [source, "8", "0", "1", "2", "3", "4", "5", "6", "7"];
+        let list = |name: &str| lists[name.parse::<usize>().unwrap()].clone();
+        let (reply, runs, _) = run_to_its_end(&arguments, list, &stored);
+        assert!(reply == Reply::Integer(sum) && runs <= 3, "{reply:?} in {runs} runs: {source}");
     }
-    assert!(matches!(ran, Some(Ran::Done(sum, _)) if *sum == Reply::Integer(8)));
+    let undeclared = "local sum = 0 for key = 0, 7 do
+        sum = sum + cjson.decode(redis.call('lindex', key, 2500))[1] end return sum";
+    let list = |name: &str| lists[name.parse::<usize>().unwrap()].clone();
+    let (reply, runs, _) = run_to_its_end(&[undeclared, "0"], list, &stored);
+    assert!(reply == Reply::Integer(8) && runs <= 5, "{reply:?} in {runs} runs");
+}
+
+/// Each script ends at the first key that it takes for absent. There are 100 of each sort.
+#[tokio::test]
+async fn a_script_that_computes_with_many_undeclared_keys_needs_few_runs() {
+    let value = |name: &str| {
+        let (sort, number) = name.split_once('/').unwrap();
+        let text = if sort == "price" { number.to_owned() } else { format!("[{number}]") };
+        (number.parse::<u32>().unwrap() < 100).then(|| Content::string(text.into()))
+    };
+    for (source, sum, most_runs, most_keys) in [
+        (
+            "local sum = 0 for n = 0, 99 do sum = sum + redis.call('get', 'price/' .. n) end return sum",
+            4950,
+            4,
+            100,
+        ),
+        (
+            "local sum = 0 for n = 0, 99 do sum = sum + redis.call('get', 'price/' .. n)
+            - 2 * cjson.decode(redis.call('get', 'order/' .. n))[1] end return sum",
+            -4950,
+            5,
+            200,
+        ),
+        (
+            "for n = 0, 99 do if redis.call('exists', 'order/' .. n) == 0 then return -1 end end return 1",
+            1,
+            4,
+            100,
+        ),
+        // A guess never ends this one, and must not show in its reply.
+        (
+            "local n = 98 while redis.call('get', 'price/' .. n) do n = n + 1 end return n",
+            100,
+            3,
+            18,
+        ),
+    ] {
+        let (reply, runs, keys) = run_to_its_end(&[source, "0"], value, &BTreeMap::new());
+        assert_eq!(reply, Reply::Integer(sum), "{source}");
+        assert!(runs <= most_runs && keys <= most_keys, "{runs} runs, {keys} keys: {source}");
+    }
 }
 
 /// The last attempt took 1,000 s, so the next is expected to have its keys as long from now.
