@@ -29,8 +29,6 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Slow scripts at a home | All callers of one gateway share one connection's workers there. A home [declines only followers](bugs/home-fails-what-its-origin-could-run.md) whose scripts are slow | Give each of an origin's callers workers of its own |
 | Circles | An attempt gives way only at keys where it has lately met a rival, so a first meeting can still wait for a turn to lapse | [Give way](bugs/updates-and-transactions-wait-in-a-circle.md) at every key of a small attempt |
 | Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | A script's first calls [now go home](bugs/first-calls-of-a-script-never-go-home.md). Finding the home still takes a third of the timeout or more |
-| Scripts' missing keys | A run is shown an undeclared key as absent, and a missing page's elements as empty. A script that raises an error on that finds one more in each run | Fetch more with each run |
-| Similar strings | Lua 5.1.5 hashes 32 bytes of a string, so the time grows with the square of their count | Hash every byte, as Redis does |
 | Slow `DEL`s | Values are read in waves of 4 MiB, one after another, so 120 MiB take over 30 rounds | Let those waves overlap |
 | One stalled namespace | A newcomer adopts a set only once every namespace has merged. The commonest stall is [a revoked writer's write on one voter](stalled-seeds.md#the-commonest-in-the-product-a-write-that-is-neither-copied-nor-passed) | Let only that namespace wait. Its old owners must then keep its keys, which needs a model |
 | Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |
@@ -45,7 +43,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
 | K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
 | Slow shared connections | A connection fails some payments if each takes over half of the timeout. [Changes of the map](switching-under-load.md) no longer showed that, but still more than double the p99 | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
-| A gateway's restart | A command that crosses its connection's close fails without having run. redis-py's asyncio pool gives the name of the blocking one, which looks before it sends, and so is closed at the one moment that is sure to fail. On a Unix socket the old run also waits for a reply to be read, and accepts nobody for 5.5 s | [restarting-a-gateway](restarting-a-gateway.md#the-last-reply-and-the-close-travel-together) |
+| A gateway's restart | A command that crosses its connection's close fails without having run, unless its library looks before it sends. The old run also waits for a writer that keeps reading, and accepts nobody meanwhile | [restarting-a-gateway](restarting-a-gateway.md#what-is-left) |
 | Bulk writes through two gateways | With ordered pipelines, 8,192 callers, 200,000 keys and a round trip of 30 ms, on cores that other work shared. At f = 1, starts of 10 s failed in 2 of 6 with 0.5.0, and in 6 of 8 after the deadlock's fix. One late wave now also closes its connection, which fails all 4,096 `SET`s on it. The waves that were late have not been traced again | [large-attempts](large-attempts.md#what-still-fails), [transaction-waits-for-its-own-limits](bugs/transaction-waits-for-its-own-limits.md) |
 | Busy backups | On 48 groups at 40,000 writes a second, `backup --follow` missed every hold. Its holds are now longer and its main thread works half as much, which has not been tried at that size. No hold helps a backup that reads no faster than others write. A member that lags for over 35 s beside f liars makes a first step copy its whole group | [speed of backups](speed-of-backups.md#steps-on-many-groups). [Holds and pace](holds-and-pace.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | [crowds](crowds.md) |
@@ -69,7 +67,6 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Wrong addresses | `status` and `audit` have no client thread, so they never replace a cached map | [wrong-addresses-strand-clients](bugs/wrong-addresses-strand-clients.md) |
 | A starved copy | One follower's unpaced pulls take the share of all, and a peer that gives one write at a time holds a merge's keys. A fix was built, and undone | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md) |
 | Liars' CPU | A liar's refused peer requests, and its endless pages of true reports, are read outside any pace. Each was measured once, on a test build: a fifth of a core of each member, and 70% of one member's core with three liars. No call failed. **They have no test** | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md), [invented-head-starts-time-out-a-group](bugs/invented-head-starts-time-out-a-group.md) |
-| Exposed secrets | The refusal of a secret that anyone can read also ends a restart in place from 0.5.0, which took such a file | [changeable-users-file-is-taken](bugs/changeable-users-file-is-taken.md) |
 | Small servers | The limits on credentials, revocations, open writes and waiting prepares don't shrink with a server's memory, so namespaces that fill them can take a small one past `memory_bytes`. This comes from reading. **It has no test** | [memory-bounds](memory-bounds.md) |
 | Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |

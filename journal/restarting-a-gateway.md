@@ -49,7 +49,37 @@ Now a draining gateway corks a TCP socket for each turn, so the last reply and t
 | No cork | 6 |
 | Cork | 0 |
 
-Three crossings remain. A Unix socket can't send a reply and its close at once. A library may send without looking. And a pool may take a connection just as its 100 ms of silence end. Only handing over the open connections would end those.
+Three crossings remained. A Unix socket can't send a reply and its close at once. A library may send without looking. And a pool may take a connection just as its 100 ms of silence end. Only handing over the open connections would end those.
+
+## A byte behind the last reply
+
+redis-py's asyncio pool asks its own buffer, and not the kernel, whether a connection has closed. The event loop learns of a close one turn after the reply that came with it, and the caller has sent its next command by then.
+
+| Option | Verdict |
+|---|---|
+| Close redis-py's connections only after a silence | A caller that never rests is then cut at 250 ms, at the same bad moment |
+| A whole error behind the reply | A caller that keeps its connection would take it for the answer to its next command |
+| A lone `-` in the same write as the reply | Chosen. Every pool of redis-py drops a connection that has stray bytes. Whoever reads on finds the close in the middle of a line |
+
+That needs no cork, so it also ends the crossing on a Unix socket. Other libraries get no such byte, since none was tried with it.
+
+## Whom a restart waits for
+
+New callers wait until the old run's last connection has ended, and their writes are refused after 1.3 s. So [one caller that was behind with its replies](bugs/unread-reply-holds-up-a-restart.md) failed all the others.
+
+| Option | Verdict |
+|---|---|
+| Cut every connection after half a second | It loses the outcomes of writes that 0.5.0 delivered, such as a popped job. redis-py would also send that pipeline again |
+| Cut only a peer that has taken nothing for that long | Built first. A tester's reader took 200 ms over each reply, and still failed all writes |
+| The same, but cut a pipeline of reads however it advances | Chosen. A read can be sent again |
+| Hand the unsent bytes and their sockets to the next run | Not built. The commands that wait for room would have to be refused at once, or run with no bound on memory. A release that does not know of them would keep the sockets open for ever |
+
+## What is left
+
+| Case | Why | Test |
+|---|---|---|
+| A command of ioredis or Jedis crosses the close | No moment is safe for a caller that never looks. To hand its connection over, the next run would need its login, its scripts and its place in the order of closes, and a TLS session can't be handed over | `a_command_that_crosses_a_restarts_close_fails.py` |
+| A slow reader whose pipeline has a write holds up the restart | Either it loses an outcome, or the others get a refusal that is true and safe to repeat | `known_issue_a_writer_that_reads_slowly_holds_up_a_restart` |
 
 ## A second reading of the test
 
@@ -57,6 +87,6 @@ A tester, a model, judged both forms.
 
 - **The loosened form was too loose.** It took any number of crossings, so a gateway that closed all connections at once would have passed. Its counts did still show that no crossed call had run.
 - **Its ioredis half could not see a doubled call, in either form.** It took the last reply for the number of answers, and compared that with the counter that had given the reply. It now counts them.
-- **Today's form is as strict as the first,** but for its transport: redis-py has moved from a Unix socket to TCP. The crossing on a Unix socket is a known issue, and ioredis still checks there that a crossed call has not run.
+- **Today's form is as strict as the first,** but for its transport: redis-py has moved from a Unix socket to TCP. The crossing on a Unix socket was a known issue then. The test now has both of redis-py's pools on both transports.
 
 The test is newer than 0.4.1, so none of its forms loosened that release's tests.

@@ -18,7 +18,7 @@ The stricter rule of credentials would have broken set-ups that give nothing awa
 
 Among the other files that grant something, client.toml and replica.toml had the same hole, since each can name a command to run. They are refused too if every user can change them. Maps are signed, and a certificate chain is useless without its key.
 
-A second tester found that `quorate dev` then refused its own replica.toml under a umask of 0, so it now writes that with a fixed mode. That tester also upgraded a gateway in place whose password anyone could read, and it exited. The upgrade guide and the changelog put that step first.
+A second tester found that `quorate dev` then refused its own replica.toml under a umask of 0, so it now writes that with a fixed mode. That tester also upgraded a gateway in place whose password anyone could read, and it exited. [Such a restart now goes on](restart-ends-a-gateway-that-cannot-start.md).
 
 ## Tests
 

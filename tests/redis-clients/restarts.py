@@ -64,36 +64,39 @@ $client->multi()->set("balance", $balance - 25)->exec();
 # Each has eight callers count until it reads a line, and prints how many answers they got.
 COUNTING_REDIS_PY = """
 import concurrent.futures, redis, threading
-client, stop = redis.Redis("127.0.0.1", PORT, OPTIONS), threading.Event()
+client, stop = redis.Redis(ADDRESS, OPTIONS), threading.Event()
 def count(n):
     answers = 0
     while not stop.is_set():
         answers += 1
-        assert client.incr(f"redis-py{n}") == answers
+        assert client.incr(f"COUNTER{n}") == answers
     return answers
 counts = concurrent.futures.ThreadPoolExecutor(8).map(count, range(8))
 input()
 stop.set()
 print(sum(counts))
 """
-# It counts until a call fails.
 COUNTING_ASYNCIO = """
 import asyncio, redis.asyncio
-async def count(client, n):
-    while await client.incr(f"asyncio{n}"):
-        pass
+async def count(client, stop, n):
+    answers = 0
+    while not stop.done():
+        answers += 1
+        assert await client.incr(f"COUNTER{n}") == answers
+    return answers
 async def main():
-    client = redis.asyncio.Redis(host="127.0.0.1", port=PORT, retry=None)
-    await asyncio.gather(*(count(client, n) for n in range(8)))
+    client = redis.asyncio.Redis(ADDRESS, retry=None)
+    stop = asyncio.create_task(asyncio.to_thread(input))
+    print(sum(await asyncio.gather(*(count(client, stop, n) for n in range(8)))))
 asyncio.run(main())
 """
 COUNTING_IOREDIS = """
 let stop = false;
 process.stdin.once("data", () => (stop = true));
 const count = async (_, n) => {
-  const client = new (require("ioredis"))({ path: PATH }).on("error", () => {});
+  const client = new (require("ioredis"))({ ADDRESS }).on("error", () => {});
   let answers = 0;
-  while (!stop) require("assert").equal(await client.incr(`ioredis${n}`), ++answers);
+  while (!stop) require("assert").equal(await client.incr(`COUNTER${n}`), ++answers);
   return answers;
 };
 Promise.all(Array.from({ length: 8 }, count)).then((counts) => {
@@ -225,19 +228,24 @@ class Restarts(unittest.TestCase):
                     self.assertEqual(self.withdraw(command, how), b"1100")
 
     def test_a_restart_in_place_loses_and_doubles_no_call(self) -> None:
-        """Over TCP, redis-py needs no retry for that. ioredis sends again what has crossed the close."""
+        """redis-py needs no retry for that. ioredis sends again what has crossed the close."""
         port = MANIFEST["gateways"][1]["address"].split(":")[1]
         over_tcp = partial(
             restart_in_place, MANIFEST["gateways"][1]["pid"], ("127.0.0.1", int(port))
         )
         over_unix = partial(restart_in_place, self.gateway.process.pid, self.gateway.path)
+        python, path = [sys.executable, "-c"], repr(self.gateway.path)
+        tcp, unix = f"host='127.0.0.1', port={port}", f"unix_socket_path={path}"
         recipes = [
-            ("redis-py", [sys.executable, "-c"], COUNTING_REDIS_PY, over_tcp),
-            ("ioredis", ["node", "-e"], COUNTING_IOREDIS, over_unix),
+            ("redis-py", python, COUNTING_REDIS_PY, tcp, over_tcp),
+            ("redis-py-unix", python, COUNTING_REDIS_PY, unix, over_unix),
+            ("asyncio", python, COUNTING_ASYNCIO, tcp, over_tcp),
+            ("asyncio-unix", python, COUNTING_ASYNCIO, unix, over_unix),
+            ("ioredis", ["node", "-e"], COUNTING_IOREDIS, f"path: {path}", over_unix),
         ]
-        for library, command, template, restart in recipes:
-            program = template.replace("PATH", repr(self.gateway.path)).replace("PORT", port)
-            program = program.replace("OPTIONS", settings(library, for_watch=False))
+        for library, command, template, address, restart in recipes:
+            program = template.replace("COUNTER", library).replace("ADDRESS", address)
+            program = program.replace("OPTIONS", settings("redis-py", for_watch=False))
             pipe = subprocess.PIPE
             with (
                 self.subTest(library),
@@ -249,18 +257,6 @@ class Restarts(unittest.TestCase):
                 self.wait_for_calls(library, callers)
                 answered = int(callers.communicate(b"\n", timeout=60)[0])
                 self.assertEqual((callers.returncode, answered), (0, self.counted(library)))
-
-    def test_known_issue_a_restart_in_place_fails_calls_of_redis_pys_asyncio_pool(self) -> None:
-        gateway = MANIFEST["gateways"][1]
-        port = gateway["address"].split(":")[1]
-        command = [sys.executable, "-c", COUNTING_ASYNCIO.replace("PORT", port)]
-        with subprocess.Popen(command, stderr=subprocess.PIPE) as callers:
-            with suppress(AssertionError):
-                for _ in range(20):
-                    self.wait_for_calls("asyncio", callers)
-                    restart_in_place(gateway["pid"], ("127.0.0.1", int(port)))
-            callers.kill()
-            self.assertIn(b"redis.exceptions.ConnectionError", callers.communicate()[1])
 
     def counted(self, library: str) -> int:
         return sum(int(it or 0) for it in self.other.mget(f"{library}{n}" for n in range(8)))

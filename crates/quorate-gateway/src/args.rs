@@ -58,6 +58,9 @@ pub struct Args {
     /// port is then opened for them
     #[arg(long)]
     pub no_homes: bool,
+    /// Only check that the gateway could restart with these options and files, as SIGUSR2 does first
+    #[arg(long)]
+    pub check: bool,
 }
 
 impl Args {

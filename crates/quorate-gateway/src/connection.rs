@@ -3,7 +3,7 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -25,7 +25,8 @@ use crate::input::{Input, READ_BYTES};
 use crate::lanes::Lanes;
 use crate::library::Library;
 use crate::limits::{
-    ALLOWANCE, ANONYMOUS_BYTES, DEADLOCK, MAX_FENCES, PATIENCE, PATIENCE_WHILE_SCARCE,
+    ALLOWANCE, ANONYMOUS_BYTES, DEADLOCK, MAX_FENCES, PATIENCE, PATIENCE_IN_RESTART,
+    PATIENCE_WHILE_SCARCE,
 };
 use crate::listener::Transport;
 use crate::listing::Listings;
@@ -70,6 +71,17 @@ pub(crate) struct Shared<S> {
     pub(crate) draining: CancellationToken,
     /// Once cancelled, connections answer the commands that they have taken, and close.
     pub(crate) stopping: CancellationToken,
+    /// Since when new callers have waited for its connections to end, if it is restarting.
+    pub(crate) restart: OnceLock<Instant>,
+}
+
+impl<S> Shared<S> {
+    /// Whether a restart should go on without a peer that has yet to take its replies, and has been `stalled` for so
+    /// long. A read can be sent again, so only the outcome of a write is worth waiting for.
+    pub(crate) fn leaves_behind(&self, has_written: bool, stalled: Duration) -> bool {
+        let waited = |since: &Instant| if has_written { stalled } else { since.elapsed() };
+        self.restart.get().is_some_and(|since| waited(since) >= PATIENCE_IN_RESTART)
+    }
 }
 
 /// What is known of a connection before it is read.
@@ -81,12 +93,13 @@ pub(crate) struct Accepted {
     pub(crate) delay: Duration,
 }
 
+/// Returns whether its last pipeline had a write.
 pub(crate) async fn serve<S: Store>(
     mut socket: impl Transport,
     accepted: Accepted,
     sender: Arc<Sender>,
     shared: &Shared<S>,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     let (id, Accepted { source, watch, delay }) = (sender.id as i64, accepted);
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
@@ -110,6 +123,7 @@ pub(crate) async fn serve<S: Store>(
         stall: Stall::default(),
         retirement: Retirement::default(),
         is_draining: false,
+        closing: None,
         last_request: (Instant::now(), false),
     };
     connection.session.arrivals = Arc::downgrade(&shared.arrivals);
@@ -118,17 +132,17 @@ pub(crate) async fn serve<S: Store>(
     // They are polled only to learn the task's waker. The gateway's own token tells the same, and is in the cache.
     let mut ends = pin!(join(sender.stopping.cancelled(), shared.draining.cancelled()));
     _ = std::future::poll_fn(|cx| Poll::Ready(ends.as_mut().poll(cx))).await;
-    let (mut is_stopping, mut was_idle, mut idle_alarm) = (false, false, Alarm::default());
+    let (mut is_stopping, mut idle_alarm) = (false, Alarm::default());
     let mut turn = |connection: &mut Connection<_, S>, cx: &mut Context, is_draining: bool| {
         if !is_stopping && !sender.is_killed() && is_draining {
             if !shared.stopping.is_cancelled() {
-                let was_busy = !connection.pipeline.is_empty();
                 if let Poll::Ready(ended) = connection.poll(cx) {
                     return Poll::Ready(ended);
                 }
-                ready!(connection.poll_idle(cx, was_busy, &mut idle_alarm));
-                was_idle = true;
+                ready!(connection.poll_idle(cx, &mut idle_alarm));
+                connection.closing = Some(Closing::AtRest);
             }
+            connection.closing.get_or_insert(Closing::Now);
             (is_stopping, connection.session.ended) = (true, true);
             connection.pipeline.lanes.deadlines.stop_renewing(Instant::now());
             connection.pipeline.lanes.stop_waiting(cx);
@@ -155,6 +169,8 @@ pub(crate) async fn serve<S: Store>(
         ended
     }))
     .await?;
+    let was_idle = connection.closing == Some(Closing::AtRest);
+    let has_written = connection.pipeline.has_written;
     drop(connection);
 
     // Closing with input unread would reset the connection, and could destroy the last replies.
@@ -165,7 +181,7 @@ pub(crate) async fn serve<S: Store>(
         }
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(drop)
     };
-    tokio::time::timeout(LINGER, linger).await.unwrap_or(Ok(()))
+    tokio::time::timeout(LINGER, linger).await.unwrap_or(Ok(())).map(|()| has_written)
 }
 
 struct Connection<'a, T, S: Store> {
@@ -191,8 +207,17 @@ struct Connection<'a, T, S: Store> {
     retirement: Retirement,
     /// Whether the gateway has begun to stop.
     is_draining: bool,
+    /// Set once the gateway has chosen to close it.
+    closing: Option<Closing>,
     /// When it came, and whether it was for the store.
     last_request: (Instant, bool),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Closing {
+    /// Its peer is unlikely to be sending.
+    AtRest,
+    Now,
 }
 
 /// Why a connection took no more requests in this turn.
@@ -238,7 +263,9 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         }
         let verdict = self.poll_retirement(cx, now, has_input || intake != Intake::Drained);
         self.pipeline.holds_last = verdict == Verdict::Hold;
-        self.session.ended |= verdict == Verdict::Close;
+        if verdict == Verdict::Close {
+            (self.session.ended, self.closing) = (true, Some(Closing::Now));
+        }
         if verdict == Verdict::Remedy {
             self.pipeline.remedy(arrival);
         }
@@ -247,7 +274,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         if self.is_worn() && self.pipeline.lanes.steps.len() < unanswered {
             cx.waker().wake_by_ref();
         }
-        if self.pipeline.is_cut() || verdict == Verdict::Close {
+        if self.pipeline.is_cut() || self.closing.is_some() {
             (self.session.ended, intake) = (true, Intake::Ended);
         }
         let (sent, mid_request) = (self.output.is_sent(), !self.parser.is_between_requests());
@@ -321,24 +348,38 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         self.retirement.poll(cx, now, activity)
     }
 
-    /// It is ready once it can be closed without crossing a command: just behind a reply, before the peer has looked
-    /// whether it is still open, or after a long silence. Other replies may be part of a greeting or a transaction.
-    fn poll_idle(&mut self, cx: &mut Context, was_busy: bool, alarm: &mut Alarm) -> Poll<()> {
-        let (now, (at, was_for_store)) = (Instant::now(), self.last_request);
-        let is_idle = self.pipeline.is_empty()
-            && self.output.is_sent()
+    /// Whether it has encoded the replies to all that has come, and a close would lose no transaction.
+    fn is_at_rest(&self) -> bool {
+        self.pipeline.is_empty()
             && self.input.buffer.is_empty()
             && self.parser.is_between_requests()
-            && !self.session.is_amid_transaction();
+            && !self.session.is_amid_transaction()
+            && !self.socket.has_unread()
+    }
+
+    /// It is ready once a long silence makes it unlikely that a close crosses a command.
+    fn poll_idle(&mut self, cx: &mut Context, alarm: &mut Alarm) -> Poll<()> {
+        let (now, at) = (Instant::now(), self.last_request.0);
         if now < at + IDLE {
             *alarm = Alarm::default();
             alarm.ring_by(at + IDLE);
             alarm.has_rung(cx, now).then(|| cx.waker().wake_by_ref());
         }
-        let is_behind_reply =
-            was_busy && was_for_store && self.session.library.looks_before_sending();
-        let may_close = is_idle && (is_behind_reply || now >= at + IDLE);
-        if may_close && !self.socket.has_unread() { Poll::Ready(()) } else { Poll::Pending }
+        let may_close = now >= at + IDLE && self.output.is_sent() && self.is_at_rest();
+        if may_close { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Call it when the last reply that is owed has been encoded, and not yet sent. A stopping gateway then closes
+    /// before the peer has looked whether the connection is still open, unless that reply may be part of a greeting.
+    fn close_behind_reply(&mut self) {
+        let (library, was_for_store) = (self.session.library, self.last_request.1);
+        let may_close = self.is_draining && was_for_store && library.looks_before_sending();
+        if may_close && !self.session.ended && self.is_at_rest() {
+            (self.session.ended, self.closing) = (true, Some(Closing::AtRest));
+        }
+        if self.closing.is_some() && library.looks_for_stray_bytes() {
+            self.output.push_stray_byte();
+        }
     }
 
     /// Runs the commands and sends their replies. Returns whether any were encoded or sent.
@@ -365,6 +406,9 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         let (own, is_draining) = ((&mut self.session, &mut self.pipeline), self.is_draining);
         if crate::tries::advance(cx, own, (lookout, store), is_draining) {
             cx.waker().wake_by_ref();
+        }
+        if self.output.len() > before && self.pipeline.is_empty() && self.session.pop.is_none() {
+            self.close_behind_reply();
         }
         let encoded = self.output.len();
         if self.output.poll_send(cx, &mut self.socket)?.is_ready() && self.pipeline.is_empty() {
@@ -510,6 +554,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         let had_more = std::mem::replace(&mut self.has_more, has_more);
         self.last_request = (arrival.read, plan.as_ref().is_some_and(|it| it.work.is_ok()));
         if let Some(plan) = plan {
+            self.pipeline.has_written &= !self.pipeline.is_empty() || !self.output.is_sent();
             let request = Request {
                 size: size.max(std::mem::take(&mut self.consumed)),
                 room,
@@ -563,7 +608,8 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
     /// Waits for the peer, or fails if that has kept the connection waiting for too long.
     fn bear_stall(&mut self, cx: &mut Context, now: Instant, intake: Intake) -> io::Result<()> {
         let (is_jammed, is_charged) = (intake == Intake::Jammed, self.account.is_charged());
-        let period = if is_jammed || is_charged { STALL_CHECK } else { PATIENCE / 4 };
+        let is_awaited = self.is_draining && self.shared.restart.get().is_some();
+        let period = if is_jammed || is_charged || is_awaited { STALL_CHECK } else { PATIENCE / 4 };
         let stalled = self.stall.poll(cx, now, period);
         if is_jammed && stalled >= DEADLOCK {
             self.refuse_the_rest(cx);
@@ -573,6 +619,11 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
             "the peer did not log in, finish its request or read its replies"
         } else if stalled >= PATIENCE_WHILE_SCARCE && is_charged && self.shared.budget.is_scarce() {
             "memory is scarce, and the peer did not finish its request or read its replies"
+        } else if self.closing.is_some()
+            && self.shared.leaves_behind(self.pipeline.has_written, stalled)
+            && !self.pipeline.lanes.is_running()
+        {
+            "the gateway is restarting, and the peer did not read its replies"
         } else {
             return Ok(());
         };

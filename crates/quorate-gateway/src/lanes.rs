@@ -238,6 +238,11 @@ impl<S: Store> Lanes<S> {
         limit(self.due(id), self.is_patient(id))
     }
 
+    /// Whether any operation is in flight.
+    pub(crate) fn is_running(&self) -> bool {
+        !self.window.is_empty()
+    }
+
     /// Whether a step could start if there were room for it.
     pub(crate) fn wants_room(&self) -> bool {
         self.steps.may_have_ready()

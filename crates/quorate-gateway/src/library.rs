@@ -61,6 +61,12 @@ impl Library {
         matches!(self, Self::GoRedis | Self::RedisPy | Self::Unnamed)
     }
 
+    /// Whether it also takes a new connection if bytes follow the last reply. It gets those with that reply, while
+    /// asyncio, or the reader of a Unix socket, learns of a close only later.
+    pub(crate) fn looks_for_stray_bytes(self) -> bool {
+        self == Self::RedisPy
+    }
+
     /// Whether it gives each caller a connection, and by default sends a whole pipeline again if that is lost.
     pub(crate) fn resends_pipelines(self) -> bool {
         matches!(self, Self::GoRedis | Self::RedisPy)

@@ -15,7 +15,7 @@ use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy, sink};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
@@ -181,8 +181,20 @@ pub(crate) async fn has_input(stream: &Stream) -> io::Result<bool> {
 
 /// Discards input until the peer has all that was sent, or has closed. Input that reaches a closed
 /// socket resets it, which destroys the replies that are still on their way.
-pub(crate) async fn await_delivery(stream: &mut Stream) -> io::Result<()> {
-    while has_undelivered_output(stream)? {
+///
+/// It leaves the rest to the kernel if it `gives_up`, which is told for how long the peer has taken nothing.
+pub(crate) async fn await_delivery(
+    stream: &mut Stream,
+    gives_up: impl Fn(Duration) -> bool,
+) -> io::Result<()> {
+    let (mut least, mut moved) = (c_int::MAX, Instant::now());
+    while let left @ 1.. = undelivered_output(stream)? {
+        if left < least {
+            (least, moved) = (left, Instant::now());
+        }
+        if gives_up(moved.elapsed()) {
+            break;
+        }
         if let Ok(ended) = timeout(DELIVERY_CHECK, copy(stream, &mut sink())).await {
             return ended.map(drop);
         }
@@ -191,11 +203,11 @@ pub(crate) async fn await_delivery(stream: &mut Stream) -> io::Result<()> {
 }
 
 #[expect(unsafe_code, reason = "no library wraps SIOCOUTQ")]
-fn has_undelivered_output(stream: &Stream) -> io::Result<bool> {
+fn undelivered_output(stream: &Stream) -> io::Result<c_int> {
     let socket = descriptor(stream);
     // SAFETY: on a socket this request is SIOCOUTQ, which only writes one int.
     let bytes = unsafe { ioctl(socket, Getter::<{ TIOCOUTQ as Opcode }, c_int>::new()) }?;
-    Ok(bytes > 0)
+    Ok(bytes)
 }
 
 /// A connection's stream, which follows its task from thread to thread.
@@ -326,6 +338,26 @@ mod tests {
         fs::write(&path, "data").unwrap();
         assert_eq!(in_use().await, io::ErrorKind::AddrInUse);
         assert_eq!(fs::read(&path).unwrap(), b"data");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unread_reply_is_left_to_the_kernel_only_once_its_wait_is_given_up() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let unix = Listener::bind(&Listen::Unix(path.clone()), None).await.unwrap();
+        let tcp = Listener::bind(&"127.0.0.1:0".parse().unwrap(), None).await.unwrap();
+        let _peers = (
+            UnixStream::connect(path).await.unwrap(),
+            TcpStream::connect(tcp.address().unwrap().to_string()).await.unwrap(),
+        );
+        for listener in [unix, tcp] {
+            let mut stream = listener.accept().await.unwrap();
+            while rustix::io::write(descriptor(&stream), &[0; 1 << 16]).is_ok() {}
+            for (patience, ends) in [(60, false), (1, true)] {
+                let delivery = await_delivery(&mut stream, |stalled| stalled.as_secs() >= patience);
+                assert_eq!(timeout(Duration::from_secs(30), delivery).await.is_ok(), ends);
+            }
+        }
     }
 
     #[tokio::test]

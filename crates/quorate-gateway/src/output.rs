@@ -48,6 +48,12 @@ impl Output {
         items.into_iter().for_each(|item| self.push(item, protocol));
     }
 
+    /// Begins a reply that never ends. Whoever reads it finds the close, and no answer to a command.
+    pub(crate) fn push_stray_byte(&mut self) {
+        self.last_part.push(b'-');
+        self.unwritten += 1;
+    }
+
     /// Writes what the socket takes, and is ready once that is everything.
     pub(crate) fn poll_send(
         &mut self,

@@ -37,6 +37,8 @@ pub(crate) struct Pipeline<S: Store> {
     pub(crate) last_try: Try,
     /// Whether its last reply is [kept back](crate::retirement::Verdict::Hold).
     pub(crate) holds_last: bool,
+    /// Whether it has had a write since it last began empty, with all replies sent.
+    pub(crate) has_written: bool,
 }
 
 /// What has become of a [try](crate::blocking) of a blocking pop, which is the pipeline's only command.
@@ -65,7 +67,16 @@ pub(crate) struct Request {
 impl<S: Store> Pipeline<S> {
     pub(crate) fn new(lanes: Lanes<S>) -> Self {
         let (request_bytes, keys, refusals, is_cut, last_try, holds_last) = Default::default();
-        Self { lanes, request_bytes, keys, refusals, is_cut, last_try, holds_last }
+        Self {
+            lanes,
+            request_bytes,
+            keys,
+            refusals,
+            is_cut,
+            last_try,
+            holds_last,
+            has_written: false,
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -151,6 +162,7 @@ impl<S: Store> Pipeline<S> {
             Ok(Work::Call(call)) => (call.may_write(), false),
             Err(_) => (false, false),
         };
+        self.has_written |= may_write;
         let arrived = match work {
             Ok(_) => self.lanes.deadlines.arrived(*arrival, !may_write, is_blind),
             Err(_) => arrival.read,

@@ -82,7 +82,7 @@ impl Files<'_> {
         };
         let reader = || {
             let (file, is_guarded) = (file.clone(), *is_guarded);
-            move || file.read(is_guarded)
+            move || file.read(is_guarded, false)
         };
         let take = |new| users.replace(new).into_iter().for_each(|id| _ = connections.kill(id));
         follow(hangups, file.subject(), reader, take).await;

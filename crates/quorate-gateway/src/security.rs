@@ -28,7 +28,9 @@ pub(crate) struct Security {
 }
 
 impl Security {
-    pub(crate) fn load(args: &Args) -> anyhow::Result<Self> {
+    /// The last run may have served with a secret that others can read, and has ended if this `is_restart`. As at a
+    /// reload, such a secret is then logged, and stays in use.
+    pub(crate) fn load(args: &Args, is_restart: bool) -> anyhow::Result<Self> {
         let tls_files = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
         let file = args.users_file.clone().map(UsersFile::Users);
         let file = file.or(args.password_file.clone().map(UsersFile::Password));
@@ -44,7 +46,7 @@ impl Security {
             );
         }
         let users = match &file {
-            Some(file) => file.read(exposed.is_none())?,
+            Some(file) => file.read(exposed.is_none(), is_restart)?,
             None => vec![Definition::sole(None)],
         };
         let mut own_user = None;
@@ -63,7 +65,7 @@ impl Security {
         Ok(Self {
             users: Users::new(users),
             users_file: file.map(|file| (file, is_guarded)),
-            tls: tls_files.map(|(chain, key)| Tls::load(chain, key)).transpose()?,
+            tls: tls_files.map(|(chain, key)| Tls::load(chain, key, is_restart)).transpose()?,
             own_user,
         })
     }
@@ -77,8 +79,8 @@ pub(crate) struct Tls {
 }
 
 impl Tls {
-    fn load(chain: &Path, key: &Path) -> anyhow::Result<Self> {
-        let (acceptor, certificates) = acceptor(chain, key)?;
+    fn load(chain: &Path, key: &Path, is_restart: bool) -> anyhow::Result<Self> {
+        let (acceptor, certificates) = acceptor(chain, key, is_restart)?;
         // There is no older one to serve, and callers that pin it still connect.
         if let Err(cause) = check_dates(&certificates) {
             tracing::error!(%cause, "callers that check the TLS certificate will refuse it");
@@ -90,7 +92,7 @@ impl Tls {
     pub(crate) fn reader(&self) -> impl FnOnce() -> anyhow::Result<TlsAcceptor> + use<> {
         let (chain, key) = (self.chain.clone(), self.key.clone());
         move || {
-            let (acceptor, certificates) = acceptor(&chain, &key)?;
+            let (acceptor, certificates) = acceptor(&chain, &key, false)?;
             check_dates(&certificates).with_context(|| chain.display().to_string())?;
             Ok(acceptor)
         }
@@ -123,6 +125,7 @@ fn check_dates(chain: &[CertificateDer]) -> anyhow::Result<()> {
 fn acceptor(
     chain_path: &Path,
     key_path: &Path,
+    is_restart: bool,
 ) -> anyhow::Result<(TlsAcceptor, Vec<CertificateDer<'static>>)> {
     let no_chain = || format!("{}: expected certificates in PEM", chain_path.display());
     let chain: Vec<CertificateDer> =
@@ -143,7 +146,7 @@ fn acceptor(
     let key = PrivateKeyDer::from_pem_slice(key_text.as_bytes())
         .ok()
         .with_context(|| format!("{}: expected a private key in PEM", key_path.display()))?;
-    quorate_files::ensure_guarded(key_path, true)?;
+    crate::users::ensure_guarded(key_path, true, is_restart)?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
@@ -187,18 +190,19 @@ mod tests {
             peers: Vec::new(),
             peer_listen: None,
             no_homes: false,
+            check: false,
             client_threads: None,
         }
     }
 
     fn refusal(args: &Args) -> String {
-        format!("{:#}", Security::load(args).err().expect("refused"))
+        format!("{:#}", Security::load(args, false).err().expect("refused"))
     }
 
     #[test]
     fn other_addresses_need_both_a_password_and_tls() {
         for local in ["127.0.0.1:0", "[::1]:0", "[::ffff:127.0.0.1]:0", "unix:socket"] {
-            assert!(Security::load(&args(local, None)).is_ok(), "{local}");
+            assert!(Security::load(&args(local, None), false).is_ok(), "{local}");
         }
         let file = Path::new("unread");
         let tls_only = Args {
@@ -242,7 +246,7 @@ mod tests {
         let args = args("127.0.0.1:0", Some(file.path()));
         for saved in ["a secret", "a secret\n", "\u{feff}a secret\r\n\r\n"] {
             std::fs::write(&file, saved).unwrap();
-            let users = Security::load(&args).unwrap().users;
+            let users = Security::load(&args, false).unwrap().users;
             let is_taken =
                 |it: &str| users.log_in((1, Source::LOCAL), b"default", it.as_bytes()).is_ok();
             assert_eq!(["a secret", "a secre"].map(is_taken), [true, false]);

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -40,7 +40,7 @@ use crate::metrics::Metrics;
 use crate::order::{Arrivals, Door, Sender};
 use crate::probe::{Probe, Readings};
 use crate::reload::{Files, Hangups, load_config, read_access};
-use crate::restart::Handover;
+use crate::restart::{self, Handover};
 use crate::security::{OwnUser, Security, Tls};
 use crate::threads::{self, Threads};
 use crate::window::InFlight;
@@ -57,19 +57,22 @@ const TOO_MANY: &str = "-ERR max number of clients reached\r\n";
 const OTHER_USER: &str = "-DENIED this gateway takes logins with no password, so it serves only its own \
     user: start it with --password-file, with no `nopass` in --users-file, or with --listen unix:PATH and --socket-group\r\n";
 
-/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGUSR2 it
-/// finishes them too, and then runs the process's program anew, while new connections wait. On SIGHUP it
+/// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGUSR2, if the process's
+/// program could start again, it finishes them too, and runs that anew while new connections wait. On SIGHUP it
 /// reads its files again. If one of its clients dies, it stops in the same way, and returns an error.
 ///
 /// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
 /// the choice of a subscriber to the caller.
 pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
+    if args.check {
+        return restart::check(client_config, &args);
+    }
     let inherited = Handover::inherit().context("can't take over the listening socket")?;
     let threads = Threads::new(args.threads)?;
     // A file may be replaced just after it has been read, so this comes first.
     let hangups = threads.first().0.block_on(async { Hangups::listen() })?;
     let restarts = threads.first().0.block_on(async { signal(SignalKind::user_defined2()) })?;
-    let security = Security::load(&args)?;
+    let security = Security::load(&args, inherited.is_some())?;
     let config = load_config(client_config)?;
     let descriptors =
         quorate_net::raise_file_limit().context("can't raise the limit on open files")?;
@@ -140,6 +143,7 @@ async fn serve(
         lookout: Lookout::new(metrics.waiting_pops.clone()),
         metrics: metrics.into(),
         draining: stopping.child_token(),
+        restart: OnceLock::new(),
         stopping,
     });
     shared.users.register(&mut registry);
@@ -210,7 +214,7 @@ async fn serve(
         () = threads.balance() => Ok(false),
         () = files.reload_on_each(hangups) => Ok(false),
         () = signalled() => Ok(false),
-        _ = restarts.recv() => Ok(true),
+        () = restart::wanted(&mut restarts) => Ok(true),
         () = until_one_stops(&clients) => Err(anyhow!("a client's thread has died, so the gateway can't serve")),
     };
     shared.arrivals.close_lobby();
@@ -222,6 +226,9 @@ async fn serve(
 
     tracing::info!(connections = connections.len(), "finishing the commands in flight");
     homes.stop();
+    if handover.is_some() {
+        shared.restart.get_or_init(Instant::now);
+    }
     shared.draining.cancel();
     connections.close();
     hosted.close();
@@ -324,18 +331,19 @@ async fn converse(
     (sender, mut accepted, queued): (Arc<Sender>, Accepted, Instant),
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
-    if let Some(tls) = tls {
+    let has_written = if let Some(tls) = tls {
         let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(&mut stream)));
         let Some(secured) = shared.stopping.run_until_cancelled(handshake).await else {
             return Ok(());
         };
-        connection::serve(Box::new(secured??), accepted, sender, shared).await?;
+        connection::serve(Box::new(secured??), accepted, sender, shared).await?
     } else {
         // Under TLS, a peer sends commands only after the gateway has answered it.
         if has_input(stream.here()?).await? {
             accepted.delay = pause_between(queued, Instant::now());
         }
-        connection::serve(&mut stream, accepted, sender, shared).await?;
-    }
-    timeout(PATIENCE, await_delivery(stream.here()?)).await?
+        connection::serve(&mut stream, accepted, sender, shared).await?
+    };
+    let gives_up = |stalled| shared.leaves_behind(has_written, stalled);
+    timeout(PATIENCE, await_delivery(stream.here()?, gives_up)).await?
 }

@@ -29,7 +29,7 @@ use tokio::sync::watch;
 pub(crate) use self::catalog::{CATEGORIES, members};
 #[cfg(test)]
 pub(crate) use self::file::parse;
-pub(crate) use self::file::{Definition, UsersFile};
+pub(crate) use self::file::{Definition, UsersFile, ensure_guarded};
 pub(crate) use self::permit::{PackedPermit, Permit};
 pub(crate) use self::rights::{NOPERM, Rights};
 use crate::guesses::{Guess, Guesses, Source};

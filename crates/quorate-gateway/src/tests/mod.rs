@@ -48,6 +48,7 @@ mod pauses;
 mod quotas;
 mod refusals;
 mod remedies;
+mod restarts;
 mod retirement;
 mod snapshots;
 mod stalls;
@@ -478,6 +479,7 @@ impl Gateway {
             lookout: Arc::default(),
             metrics: Metrics::new(&mut Default::default()).into(),
             draining: stopping.child_token(),
+            restart: Default::default(),
             stopping,
         };
         configure(&mut shared);
@@ -553,7 +555,7 @@ impl Gateway {
             Accepted { watch: watch.clone(), delay: Duration::ZERO, source: Source::LOCAL };
         let task =
             Box::pin(async move { connection::serve(socket, accepted, sender, &shared).await });
-        watch.run(task).map(|ended| ended.expect("it is not evicted"))
+        watch.run(task).map(|ended| ended.expect("it is not evicted").map(drop))
     }
 }
 

@@ -30,9 +30,26 @@ pub(crate) struct Definition {
     pub(super) rights: Rights,
 }
 
+/// Fails if every user can change a file, or can read its secret unless this `is_restart`.
+pub(crate) fn ensure_guarded(
+    path: &Path,
+    has_secret: bool,
+    is_restart: bool,
+) -> anyhow::Result<()> {
+    quorate_files::ensure_guarded(path, has_secret && !is_restart)?;
+    if let Err(cause) = quorate_files::ensure_guarded(path, has_secret) {
+        tracing::error!(%cause, "the next start or restart will refuse this file");
+    }
+    Ok(())
+}
+
 impl UsersFile {
     /// A user may go without a password only if something else guards the listener.
-    pub(crate) fn read(&self, is_guarded: bool) -> anyhow::Result<Vec<Definition>> {
+    pub(crate) fn read(
+        &self,
+        is_guarded: bool,
+        is_restart: bool,
+    ) -> anyhow::Result<Vec<Definition>> {
         // The path is not repeated, since it may be a password, given by mistake.
         let text = |option: &str, path| {
             let text = quorate_files::read_text(path);
@@ -40,7 +57,7 @@ impl UsersFile {
             let is_password = |word: &str| word.starts_with(['>', '<']);
             let has_secret =
                 matches!(self, Self::Password(_)) || text.split_whitespace().any(is_password);
-            quorate_files::ensure_guarded(path, has_secret)?;
+            ensure_guarded(path, has_secret, is_restart)?;
             anyhow::Ok(text)
         };
         match self {

@@ -17,6 +17,7 @@ mod pauses;
 mod read_only_scripts;
 mod remedies;
 mod renewal;
+mod restarts;
 mod restores;
 mod script_time;
 mod stalls;

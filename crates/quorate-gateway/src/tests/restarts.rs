@@ -1,0 +1,79 @@
+//! How connections end while new callers wait for a restart.
+
+use std::time::Duration;
+
+use tokio::io::AsyncReadExt;
+use tokio::time::{Instant, sleep};
+
+use super::{Fate, Gateway, Peer, apply, each};
+use crate::limits::DEFAULT_TIMEOUT;
+
+const MOMENT: Duration = Duration::from_millis(5);
+
+/// A peer that has yet to read the replies to a `first` command and to two megabytes of reads when the gateway stops.
+async fn behind(first: &str, is_restart: bool) -> (Gateway, Peer) {
+    let gateway = Gateway::new();
+    gateway.fill(4, 500_000);
+    let mut peer = gateway.connect();
+    peer.ask("INCR earlier").await;
+    peer.send(format!("{first}\n{}", each("GET", 4))).await;
+    sleep(MOMENT).await;
+    if is_restart {
+        gateway.0.restart.get_or_init(Instant::now);
+    }
+    gateway.0.stopping.cancel();
+    (gateway, peer)
+}
+
+#[apply(both_modes)]
+async fn a_peer_that_reads_nothing_holds_up_a_stop_but_no_restart() {
+    for (first, is_restart) in [("GET n", true), ("INCR n", true), ("GET n", false)] {
+        let (_gateway, peer) = behind(first, is_restart).await;
+        sleep(DEFAULT_TIMEOUT / 2 + MOMENT).await;
+        assert_eq!(peer.task.is_finished(), is_restart, "{first}");
+    }
+}
+
+/// Returns for how long its connection has lasted in a restart, and whether it has had all replies.
+async fn read_slowly(first: &str) -> (Duration, bool) {
+    let (_gateway, mut peer) = behind(first, true).await;
+    let (began, mut part, mut total) = (Instant::now(), [0; 1 << 16], 0);
+    while let read @ 1.. = peer.stream.read(&mut part).await.unwrap() {
+        total += read;
+        sleep(20 * MOMENT).await;
+    }
+    (began.elapsed(), total > 2_000_000)
+}
+
+#[apply(both_modes)]
+async fn a_restart_waits_for_a_slow_peer_only_if_its_pipeline_has_a_write() {
+    assert!(read_slowly("GET n").await.0 < DEFAULT_TIMEOUT * 2 / 3);
+    assert!(read_slowly("INCR n").await.1);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the waiting writes are refused")]
+async fn known_issue_a_writer_that_reads_slowly_holds_up_a_restart() {
+    assert!(read_slowly("INCR n").await.0 < DEFAULT_TIMEOUT, "the waiting writes are refused");
+}
+
+/// Its asyncio pool looks only at what it has read with the reply.
+#[apply(both_modes)]
+async fn redis_py_gets_a_sign_of_the_close_with_its_last_reply() {
+    for (library, last) in [("redis-py", ":1\r\n-"), ("go-redis", ":1\r\n"), ("ioredis", ":1\r\n")]
+    {
+        for is_late in [false, true] {
+            let gateway = Gateway::new();
+            let mut peer = gateway.connect();
+            peer.ask(&format!("CLIENT SETINFO LIB-NAME {library}")).await;
+            gateway.script([Fate::After(50)]);
+            peer.send("INCR n\n").await;
+            sleep(MOMENT).await;
+            if is_late { &gateway.0.stopping } else { &gateway.0.draining }.cancel();
+            let mut read = Vec::new();
+            peer.stream.read_buf(&mut read).await.unwrap();
+            assert_eq!(read, last.as_bytes(), "{library}");
+            assert_eq!(peer.replies_until_closed().await, "");
+        }
+    }
+}
