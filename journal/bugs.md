@@ -94,7 +94,6 @@ Independent testers, all models, showed these on the release's programs. The cau
 
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
 - On cores that lost half of their time, up to 72% of the `MGET`s of eight keys that 5,000 callers wrote [timed out at their home](where-calls-run.md#wide-reads).
-- Some commands took 2.8 to 3.4 s. [Documented waits](crowds.md#commands-that-outlast-their-timeout) probably explain it.
 - Crowds whose `ERASE` was carried still had 8 and 24 writes refused, which was not traced.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
 - On busy cores, pipelined payments to one merchant failed in two of four runs with no fault, and in one of them some ended as unknown. After a salvage of disks of 0.1.0, gets failed for over a minute. [Testers' scripts](suites-after-the-fixes-of-0.4.1.md) showed both.
@@ -112,20 +111,20 @@ These break no promise. The manual states each, and the journal argues that no f
 
 ## Leads that nobody has tried
 
+[Five others](suspects-of-0.5.0.md) have been tried, and showed no bug of Quorate's.
+
 - The CPU that a liar's standings cost.
 - [A gap](closing-a-namespace.md#what-is-left) in closing a namespace, from reading: hand-made charters.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
-- Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
+- Snapshots beside full disks or power cuts.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
 - One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.
 - A compare-and-swap of 250 KB on a link of 560 kbit/s with a deep queue ended as unknown after 130 s, with and without the fix of D5.
 - Imports and backups that 0.2.0 began and this release resumes, on real processes.
-- One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it. [A later try](testing-the-fixes-of-0.4.1.md#suspects) did not reproduce it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
 - The mutant `bitmap-covers-later-erasures` [escaped twice](whole-run-of-mutants.md) on a busy machine.
 - Moved slots keep horizons of their own. Past 128 of those in a namespace, an undecided key may stall.
 - One recorded run stalled for about 25 s beside a mixed liar.
-- One recorded load flagged a lost key at a `RENAME`. Its checker probably misjudged a copy that expired, but the record was not kept, and a rerun was clean.
 - A stream with a slow clock may relay no ceiling. `changes` once exited with 3 when a group was stalled at its start.
 - A bad summary beside damaged records that have been replaced may still cost the disk. After a rotation, `salvage` asked about deleted keys although none had been dropped.
 - In a full namespace, 3 of 500 pipelines had a pop refused that succeeds alone.

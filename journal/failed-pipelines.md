@@ -61,6 +61,26 @@ A new connection had forgotten how long calls take. With transactions of 800 ms 
 | A connection's first pipeline, if the network has delivered its first write and not one byte more | It looks like a caller that waits for each reply. Retiring those too would close every pool's connections in each stall | `known_issue_a_connections_first_pipeline_goes_on_if_only_its_failed_write_had_come` |
 | A library whose retries are on, if the rest of its pipeline crosses the close | ioredis sends unawaited commands again. redis-py sends the whole pipeline again, if its input pauses a second time, for half a timeout. The manual says to turn both off | `test_known_issue_ioredis_by_default_sends_the_rest_again` |
 
+### Retiring every connection
+
+That would end the first case. [A script](../experiments/suspects/retire_all.py) tried it on the real programs, by having each connection begin with two pipelined reads. Sixteen callers waited for each reply, through a stall of 2 s. Each cell is one run.
+
+| Callers | Failed calls today | If all are retired |
+|---|---|---|
+| redis-py's pool | 16 | 38 |
+| One plain connection each, as with redis-rs or hiredis | 16 | 32, and all 16 ended for good |
+
+The manual tells such a program to send a refused write again, and any stall would now end it. The case that this prevents needs the network to stop exactly behind a connection's first write. So it was not kept.
+
+### Another gateway's overwrite
+
+A pipeline that waits out a stall [halts behind a write that another gateway has ended](bugs/write-follows-a-refused-one.md#only-one-clock-can-show-which-came-first). To go on, the gateway must know that the overwrite had not been answered before that write was sent. Two more ways to learn it were weighed on paper.
+
+| Way | Why it fails |
+|---|---|
+| Take the time from the overwrite's ballot | No server checks a ballot against its clock |
+| Get each waiting key once its write is overdue. If that shows no cutoff yet, any later one came after the write | It is exact when it succeeds. But it races the overwrite as the stall ends, with thousands more reads, and learns nothing if only this gateway was cut off |
+
 ## The stage `unknown-outcomes`
 
 It runs with the default order again. Each stranded increment has a connection of its own, and its control then shows 101 and 222 wrong counts in two runs.
