@@ -29,7 +29,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Slow scripts at a home | All callers of one gateway share one connection's workers there. A home [declines only followers](bugs/home-fails-what-its-origin-could-run.md) whose scripts are slow | Give each of an origin's callers workers of its own |
 | Circles | An attempt gives way only at keys where it has lately met a rival, so a first meeting can still wait for a turn to lapse | [Give way](bugs/updates-and-transactions-wait-in-a-circle.md) at every key of a small attempt |
 | Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | A script's first calls [now go home](bugs/first-calls-of-a-script-never-go-home.md). Finding the home still takes a third of the timeout or more |
-| Slow `DEL`s | Values are read in waves of 4 MiB, one after another, so 120 MiB take over 30 rounds | Let those waves overlap |
+| Slow `DEL`s | Each lock writes its key's old value again, so 120 MiB are sent to every server | [Fewer rounds of reads](bugs/del-of-large-values-is-refused.md#a-del-within-the-limit-times-out) did not cure it. It needs locks that refer to the old value |
 | One stalled namespace | A newcomer adopts a set only once every namespace has merged. The commonest stall is [a revoked writer's write on one voter](stalled-seeds.md#the-commonest-in-the-product-a-write-that-is-neither-copied-nor-passed) | Let only that namespace wait. Its old owners must then keep its keys, which needs a model |
 | Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |
 
