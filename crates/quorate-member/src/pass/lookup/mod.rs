@@ -581,8 +581,9 @@ impl Lookup {
         let Some(mut evidence) = self.gather(cx, pass, (index, key, own), Basis::Voters) else {
             return Ok(waiting);
         };
-        // One voter's orphan leaves the others no quorum. So does a horizon that their watermarks will never back.
-        let is_split = is_awaited && evidence.candidates(cx, pass, key) == Default::default();
+        // One voter's orphan leaves the others no quorum. So does a horizon that their watermarks will never back, or
+        // a write that too few of them back. Liars gain nothing, since they can always say that they don't vote.
+        let is_split = is_awaited && !evidence.has_usable(cx, pass, key);
         if is_split || !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key)
         {
             evidence =
@@ -742,6 +743,15 @@ impl Evidence {
         rank.fingerprint == self.own.top.rank.fingerprint
             || !cx.view.is_usual()
             || endings.any(|it| it.is_none_or(is_backed))
+    }
+
+    /// Whether any candidate is current, apart from undecided writes that [lack backers](Self::is_backed).
+    fn has_usable(&self, cx: Context, pass: &Pass, key: &Wanted) -> bool {
+        let (known, rumoured) = self.candidates(cx, pass, key);
+        let is_usable = |&(rank, finding): &(Rank, Finding)| {
+            finding.is_decided || rank.is_absent() || self.is_backed(cx, key, rank)
+        };
+        !rumoured.is_empty() || known.iter().any(is_usable)
     }
 
     fn has_decided(&self, cx: Context, pass: &Pass, key: &Wanted) -> bool {

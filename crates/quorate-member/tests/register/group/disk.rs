@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use quorate_member::pass::{Host, Part};
+use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::{Held, SignedWrite};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::horizon::Certificates;
 use quorate_protocol::formats::ledger::Ledger;
+use quorate_protocol::formats::unsettled::Ending;
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Key, Namespace};
@@ -44,6 +46,8 @@ pub struct Disk {
     pub reading_time: Cell<Micros>,
     reads: Cell<u64>,
     pub is_full: bool,
+    /// How the writer's credential has ended, if it has.
+    pub ending: Option<Ending>,
     pub drops: usize,
 }
 
@@ -195,6 +199,10 @@ impl Host for Disk {
         static WRITER: std::sync::LazyLock<PublicKey> =
             std::sync::LazyLock::new(|| writer().public());
         *signer == *WRITER
+    }
+
+    fn ending(&self, _: &Holder) -> Option<Ending> {
+        self.ending
     }
 
     fn is_within_quota(&self, _: &Namespace) -> bool {

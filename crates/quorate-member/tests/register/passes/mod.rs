@@ -13,6 +13,7 @@ mod pace;
 mod scopes;
 mod sessions;
 mod stalls;
+mod unbacked;
 mod usual;
 mod watermarks;
 
