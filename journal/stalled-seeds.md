@@ -299,4 +299,26 @@ In all five seeds the hostile owner had revoked a writer. One of just 2f+1 voter
 The trace does not print signers. But that is what `is_backed` does with a revoked writer's write that fewer than f+1 members back, and the namespace has no writer to pass it.
 
 `is_backed` counts a peer that does not vote as a backer. But `Lookup::judge` hears such peers only if there is no candidate, or an orphan, and an unbacked write is neither. In 100064780 the lost member even showed a copy of it.
-**The likely cure** is to ask everyone also when a stalled merge's only candidates are unbacked. That needs a check against planted writes, and a directed test. It would not end 100091721, where the member that does not vote is the one that merges.
+**The likely cure** is to ask everyone also when a stalled merge's only candidates are unbacked. That needs a check against planted writes, and a directed test. It would not end 100091721, where the member that does not vote is the one that merges. [It was built later](bugs/unbacked-write-stalls-a-newcomer.md).
+
+## More seeds of 0.5.0, traced for 0.5.1
+
+These were replayed with `--trace` on the release. The causes come from the traces and a reading of the code.
+
+| Seeds | What the trace shows | Outcome |
+|---|---|---|
+| 771000177 | No liar. One voter holds the hostile namespace's writes, and the fourth member is merging. The newcomer fetches them for ever | [Cured](bugs/unbacked-write-stalls-a-newcomer.md), by a directed test |
+| 910000907 | The calm's wipe counted as one loss too many, as in 101010269 | The checker now ignores another namespace's unreadable tops in a rebuild after the faults. That narrows an excuse, since the rebuild must end |
+| 910000600 | No liar. At the switch two newcomers each had no answer from one of a saved write's voters, and copied it as undecided. A third had lost its disk, which left one final copy | The lost vote. Any writer ends it |
+| 772003297 and 772003699, with `--eras` | An old member has not merged the hostile namespace, and the liar is `unverified` there | "Stalled merges". `status` names the liar |
+| 772002373, with `--eras` | After a restore all four members merge, so each needs the liar. It ignores the hostile namespace's restore, and shows a thief's write in the other | The same. But `status` gives `comparing` and `undecided`, and lists the liar only among three missing members |
+| 100043819, 100075594 | There is room for one open write. Writes that a liar's hollow vote saved fill two members' tables. The audit's attempt has the turns of those keys, and waits for one more key, which the full members refuse. The deciding writes wait behind the attempt | None. It is [the deciding write that queues](bugs/deciding-write-queues-behind-an-ordinary-call.md), behind a transaction. At the real bound, attempts must hold all of 500,000 undecided keys |
+| 100007376, and 772001744 with `--eras` | There is room for one open write. The audit goes on writing, but most of its prepares are refused as busy | None |
+
+Two wrong guesses on 100043819 were that a refused batch kept the client's window full, and that the client's small room for replies made two calls evict each other's answers.
+In 100075594 two members got the writer's votes and still did not call the write final. Why is not known.
+
+934000030 passes on 0.5.0 and on the one later build that was at hand, so it was not traced.
+
+**Two issues after faults were read again, and stay.** An unreadable top that no running peer has may be a write that was saved on that member, the one that is down, and a liar. A get can then give no answer, and only a second copy of every open write would help.
+The lost vote still takes [a third round](bugs/restart-forgets-what-is-final.md#what-stays-open).

@@ -234,12 +234,13 @@ impl Storage for Store {
     }
 }
 
-/// A time in which a disk has no free space. Compaction keeps up, so only growth uses the reserve.
+/// A time in which a disk has little or no free space. Compaction keeps up, so only growth uses the reserve.
 #[derive(Clone, Copy)]
 pub struct Shortage {
     pub until: Micros,
     /// What the records took when it began.
     used: u64,
+    free: u64,
     reserve: u64,
 }
 
@@ -248,15 +249,16 @@ fn used(store: &Store) -> u64 {
 }
 
 impl Shortage {
-    pub fn new(store: &Store, until: Micros, reserve: u64) -> Self {
-        Self { until, used: used(store), reserve }
+    pub fn new(store: &Store, until: Micros, free: u64, reserve: u64) -> Self {
+        Self { until, used: used(store), free, reserve }
     }
 
     pub fn space(self, store: &Store) -> Space {
-        let reserve_left = self.reserve.saturating_sub(used(store).saturating_sub(self.used));
+        let grown = used(store).saturating_sub(self.used);
+        let reserve_left = self.reserve.saturating_sub(grown.saturating_sub(self.free));
         Space {
-            is_full: true,
-            free_bytes: 0,
+            is_full: grown >= self.free,
+            free_bytes: self.free.saturating_sub(grown),
             garbage_bytes: 0,
             reserve_size: self.reserve,
             reserve_left,

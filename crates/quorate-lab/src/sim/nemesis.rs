@@ -222,9 +222,13 @@ impl World {
             images().filter(|it| it.is_bad(key) && !has_copy(it.rank(key))).count()
         };
         let damaged = intact().map(|it| it.store.image.borrow()).filter(|it| it.is_damaged());
-        let lost = self.listed(group).filter(is_lost).count()
-            + damaged.flat_map(|it| it.keys()).map(|it| losers(&it)).max().unwrap_or(0);
         let map = self.operator.map();
+        // Another namespace's loss holds up a change, but no rebuild.
+        let is_rebuild = self.nemesis.over && map.phase == Phase::Settled;
+        let matters = |key: &Key| !is_rebuild || key.namespace == self.keys[0].namespace;
+        let keys = damaged.flat_map(|it| it.keys()).filter(matters);
+        let lost = self.listed(group).filter(is_lost).count()
+            + keys.map(|it| losers(&it)).max().unwrap_or(0);
         let swapped = match &map.phase {
             Phase::Switching { previous, since } if *since < map.epoch() => {
                 let is_fresh = |server: &&Server| {

@@ -40,6 +40,8 @@ pub struct Operator {
     pub gainers: Vec<NodeId>,
     /// The key of every server that was ever listed.
     server_keys: Vec<SecretKey>,
+    /// Whether it acts on every cause that names a liar. That would hide stalls, so only a failed run does.
+    pub declares_any_named_liar: bool,
     dialled: BTreeSet<NodeId>,
     reports: Reports,
     /// Overrides that it has signed, which anybody may replay.
@@ -75,6 +77,7 @@ impl Operator {
             key,
             owner,
             server_keys,
+            declares_any_named_liar: false,
             dialled: BTreeSet::new(),
             reports: Reports::new(),
             orders: Vec::new(),
@@ -286,8 +289,9 @@ impl World {
         let lies = |id: &NodeId| self.servers.get(&(id.0 as usize)).is_some_and(|it| it.liar);
         let disputes =
             |it: &Stuck| matches!(&it.cause, Cause::Disputed(_, sides) if sides.iter().any(lies));
-        let names_a_liar =
-            wait.lost.iter().any(lies) || self.operator.reports[&node].stuck.iter().any(disputes);
+        let names_a_liar = wait.lost.iter().any(lies)
+            || self.operator.reports[&node].stuck.iter().any(disputes)
+            || self.operator.declares_any_named_liar && wait.missing.iter().any(lies);
         let is_switching = matches!(self.operator.map().phase, Phase::Switching { .. });
         let impatient = self.nemesis.storming
             && self.plan.impatient

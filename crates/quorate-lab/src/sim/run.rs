@@ -25,11 +25,11 @@ impl World {
     /// Runs until `done` holds, which it must.
     pub fn demand(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
         if !self.run_until(LONGEST_WAIT, done) {
-            self.give_up_on(what);
+            self.oracle.fail(Check::Liveness, self.describe_stall(what));
         }
     }
 
-    fn give_up_on(&mut self, what: &str) {
+    fn describe_stall(&self, what: &str) -> String {
         let mut detail = format!(
             "{what}: not by {} s, step {}, in {:?}",
             self.env.now / SECOND,
@@ -49,7 +49,7 @@ impl World {
             }
             detail += &trace::ledgers(&server.store, &[self.keys[0].namespace]);
         }
-        self.oracle.fail(Check::Liveness, detail);
+        detail
     }
 
     pub fn start(&mut self) {
@@ -243,8 +243,24 @@ impl World {
 
     pub fn demand_settled(&mut self, what: &str) {
         if !self.settles_within(LONGEST_WAIT) {
-            self.give_up_on(what);
+            let detail = self.describe_stall(what);
+            let remedy = self.find_remedy();
+            self.oracle.fail(Check::Liveness, format!("{detail}\n  {remedy}"));
         }
+    }
+
+    /// Says which of the operator's commands ends a stall. The run fails all the same.
+    fn find_remedy(&mut self) -> &'static str {
+        // The stall may have used them up.
+        self.steps = 0;
+        self.operator.declares_any_named_liar = true;
+        if self.settles_within(LONGEST_WAIT / 4) && self.is_settled() {
+            return "It ends once the liars that `status` names are declared.";
+        }
+        if self.evict_tenant() && self.settles_within(LONGEST_WAIT / 4) && self.is_settled() {
+            return "It ends once the hostile namespace is evicted.";
+        }
+        "No declaration or eviction ends it."
     }
 
     /// Checks that all comes right by itself, and that nothing saved is gone.

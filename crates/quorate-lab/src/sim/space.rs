@@ -18,7 +18,7 @@ use super::world::World;
 impl Server {
     /// Leaves its disk only this reserve, until the time given.
     pub fn fill_disk(&self, until: Micros, reserve: u64) {
-        self.store.shortage.set(Some(Shortage::new(&self.store, until, reserve)));
+        self.store.shortage.set(Some(Shortage::new(&self.store, until, 0, reserve)));
     }
 }
 
@@ -59,6 +59,19 @@ impl World {
         self.visit_as_operator(index, Request::Learn(order));
     }
 
+    /// Tells every server to evict the hostile namespace. Returns whether there is one.
+    pub fn evict_tenant(&mut self) -> bool {
+        let Some(tenant) = &self.tenant else { return false };
+        self.tell_order(&self.sign_order(tenant.namespace(), Terms::Evicted));
+        true
+    }
+
+    fn tell_order(&mut self, order: &Fact) {
+        for index in Vec::from_iter(self.servers.keys().copied()) {
+            self.visit_as_operator(index, Request::Learn(order.clone()));
+        }
+    }
+
     fn sign_order(&self, namespace: Namespace, terms: Terms) -> Fact {
         // One eviction is as good as another.
         let serial = if terms == Terms::Evicted { 0 } else { self.env.now };
@@ -85,9 +98,7 @@ impl World {
         let note = encode(order);
         let has_it = |server: &Server| server.store.image.borrow().has_note(&note);
         for _ in 0..10 {
-            for index in Vec::from_iter(self.servers.keys().copied()) {
-                self.visit_as_operator(index, Request::Learn(order.clone()));
-            }
+            self.tell_order(order);
             let patience = 100 * self.plan.weather.worst + self.env.now / 8;
             if self.run_until(patience, |world| world.honest_members().all(has_it)) {
                 return;
