@@ -30,7 +30,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Circles | An attempt gives way only at keys where it has lately met a rival, so a first meeting can still wait for a turn to lapse | [Give way](bugs/updates-and-transactions-wait-in-a-circle.md) at every key of a small attempt |
 | Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | A script's first calls [now go home](bugs/first-calls-of-a-script-never-go-home.md). Finding the home still takes a third of the timeout or more |
 | Slow `DEL`s | Each lock writes its key's old value again, so 120 MiB are sent to every server | [Fewer rounds of reads](bugs/del-of-large-values-is-refused.md#a-del-within-the-limit-times-out) did not cure it. It needs locks that refer to the old value |
-| One stalled namespace | A newcomer adopts a set only once every namespace has merged. The commonest stall is [a revoked writer's write on one voter](stalled-seeds.md#the-commonest-in-the-product-a-write-that-is-neither-copied-nor-passed) | Let only that namespace wait. Its old owners must then keep its keys, which needs a model |
+| One stalled namespace | A newcomer adopts a set only once every namespace has merged. [A revoked writer's write on one voter](bugs/unbacked-write-stalls-a-newcomer.md) stalls it while another is down, and so can a liar that it needs | Let only that namespace wait. [A model](one-stalled-namespace.md) shows that to need a new format of the map or the store |
 | Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |
 
 ## Other stalls, and limits that don't hold
@@ -64,6 +64,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
 | Full queues | While f members are faulty, calls that fill different members' queues of prepares wait for each other. It was seen only with room for one or two | Nothing: [stalled-seeds](stalled-seeds.md#the-rest-of-that-sweep), which also lists the untraced seeds |
 | Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting. `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots | [switch-without-room](bugs/switch-without-room.md) |
+| Drops beside a copy | A copy that waits for room holds back the drops of its group's own keys in that namespace | [dead-copies-keep-a-change-waiting](bugs/dead-copies-keep-a-change-waiting.md) |
 | Wrong addresses | `status` and `audit` have no client thread, so they never replace a cached map | [wrong-addresses-strand-clients](bugs/wrong-addresses-strand-clients.md) |
 | A starved copy | One follower's unpaced pulls take the share of all, and a peer that gives one write at a time holds a merge's keys. A fix was built, and undone | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md) |
 | Liars' CPU | A liar's refused peer requests, and its endless pages of true reports, are read outside any pace. Each was measured once, on a test build: a fifth of a core of each member, and 70% of one member's core with three liars. No call failed. **They have no test** | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md), [invented-head-starts-time-out-a-group](bugs/invented-head-starts-time-out-a-group.md) |

@@ -34,8 +34,8 @@ One more round of status requests in a change. A switch that was drafted offline
 ## A rebuild beside a copy that waits
 
 A later tester, a model, emptied the disk of a member whose copy was waiting for room. It fetched its own keys and the copy's side by side, until the copy had taken room that its own needed, so it never voted.
-Until such a member has merged, the copy now stops at an eighth of the index, which is what a merge may add to a full one. Meanwhile it may report `lacks_room` for a copy that will fit.
-The test is `a_member_that_loses_its_disk_while_a_copy_waits_for_room_rebuilds`, and the mutant `copy-takes-a-rebuilds-room`. By reading, a copy can take a rebuilding member's disk in the same way. That is not fixed, and has no test.
+The first fix stopped the copy at an eighth of the index, and left the disk open to the same. [The copy now waits for the rebuild](copy-fills-a-rebuilding-disk.md).
+The test is `a_member_that_loses_its_disk_while_a_copy_waits_for_room_rebuilds`.
 
 ## What is left
 

@@ -11,7 +11,6 @@ use quorate_protocol::formats::batch::HashedBatch;
 use quorate_protocol::formats::era::REGISTER_ID;
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::formats::write::HashedWrite;
-use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{GroupId, Phase, slot};
 use quorate_protocol::record::Namespace;
 use quorate_protocol::storage::{Storage, size};
@@ -198,10 +197,6 @@ impl<S: Storage> Replica<S> {
             return false;
         }
         let (room, mut keys) = (self.room(), self.keys_to_come());
-        // Its own keys may fill the index, so until it has those a copy gets only what a merge may add to that.
-        if source == Source::Gain && self.is_rebuilding() {
-            keys.most /= 8;
-        }
         let mut admissions = self.serving.admissions.borrow_mut();
         let has_memory = !keys.are_full()
             || self.add_key((&mut keys, &mut admissions.spares), (write, None), source).is_ok();
@@ -228,12 +223,6 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn has_turned_away(&self, namespace: &Namespace, slot: usize) -> bool {
         let paused = (*namespace, self.source_of(slot));
         self.serving.admissions.borrow().turned_away.contains_key(&paused)
-    }
-
-    /// Whether it has lost its disk, and has yet to merge the slots that it serves.
-    fn is_rebuilding(&self) -> bool {
-        self.state.identity.condition == Condition::Lost
-            && self.state.me.is_some_and(|me| self.state.map.layout.group_with(me).is_some())
     }
 
     /// The group that had a slot before the change under way. Keys that a member gains may never fit, and must not

@@ -65,6 +65,14 @@ impl Duty {
         self.group.scope.members.iter().map(|(node, _)| *node)
     }
 
+    /// Whether it must wait for a rebuild. A copy could take the room that the slots which the replica serves need.
+    pub(super) fn is_put_off(&self, state: &State) -> bool {
+        self.role == Role::Newcomer
+            && state.identity.condition == Condition::Lost
+            && matches!(state.map.phase, Phase::Copying { .. })
+            && state.map.layout.group_with(self.node).is_some()
+    }
+
     pub(super) fn follows(&self, peer: NodeId) -> bool {
         self.role != Role::Donor && self.group.scope.member(peer).is_some()
     }

@@ -34,7 +34,9 @@ impl<S: Storage> Replica<S> {
         act(self, &mut follower);
         follower.resumes_at.take_if(|at| *at <= self.now.steady);
         let is_followed = follower.resumes_at.is_none() && self.is_ready(&follower);
-        self.sets.each.iter_mut().for_each(|set| set.set_following(peer, is_followed));
+        for set in &mut self.sets.each {
+            set.set_following(peer, is_followed && !set.duty.is_put_off(&self.state));
+        }
         self.peers.each.insert(peer, Some(follower));
     }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::courtesy::Courtesy;
-use super::duties::Role;
+use super::duties::{Duty, Role};
 use super::follower::RETRY;
 use super::peers::Follower;
 use crate::Replica;
@@ -157,8 +157,10 @@ impl<S: Storage> Replica<S> {
         let rest = all.range((report.last_reviewed.map_or(Unbounded, Excluded), Unbounded));
         let due = Vec::from_iter(rest.take(NAMESPACES_PER_SWEEP).copied());
         report.last_reviewed = due.last().copied().filter(|last| all.last() != Some(last));
-        let is_watched = |role| matches!(role, Role::Owner | Role::Newcomer);
-        let sets = || self.sets.each.iter().filter(|set| is_watched(set.duty.role));
+        let is_watched = |duty: &Duty| {
+            matches!(duty.role, Role::Owner | Role::Newcomer) && !duty.is_put_off(&self.state)
+        };
+        let sets = || self.sets.each.iter().filter(|set| is_watched(&set.duty));
         holdups.retain(|it, _| all.contains(&it.0) && sets().any(|set| set.serial == it.1));
         for (set, &namespace) in sets().flat_map(|set| due.iter().map(move |it| (set, it))) {
             let Some(progress) = set.passes.progress(now, self, &namespace) else { continue };

@@ -291,7 +291,18 @@ impl Pass {
         let is_overdue = self.is_thorough(cx.view)
             && (self.books.latest().watermark >= checked && goal > checked)
             && self.comparison.ended_at() + cx.view.settings.comparison_pause <= cx.now;
-        !self.comparison.is_scanning() && (has_missed_drops || is_overdue)
+        !self.comparison.is_scanning()
+            && (has_missed_drops || is_overdue || self.may_hoard_dead_keys(cx))
+    }
+
+    /// Whether a copy should look for keys that the old group has dropped. Those can take the room of the keys that its
+    /// watermark waits for, and it drops nothing above that.
+    fn may_hoard_dead_keys(&self, cx: Context) -> bool {
+        let (ledger, settings) = (self.books.latest(), &cx.view.settings);
+        cx.view.me().is_none()
+            && self.agenda.lacks_room()
+            && ledger.watermark < ledger.ripe
+            && self.comparison.ended_at() + settings.comparison_pause.min(settings.grace) <= cx.now
     }
 
     /// While keys find no room, sessions shed the hints of later ones. So a copy has caught up again only once an
