@@ -316,7 +316,7 @@ These were replayed with `--trace` on the release. The causes come from the trac
 | 100007376, and 772001744 with `--eras` | There is room for one open write. The audit goes on writing, but most of its prepares are refused as busy | None |
 
 Two wrong guesses on 100043819 were that a refused batch kept the client's window full, and that the client's small room for replies made two calls evict each other's answers.
-In 100075594 two members got the writer's votes and still did not call the write final. Why is not known.
+Both seeds also have no room to tally receipts, so the writer's forwarded votes could not make those writes final.
 
 934000030 passes on 0.5.0 and on the one later build that was at hand, so it was not traced.
 
