@@ -322,3 +322,13 @@ Both seeds also have no room to tally receipts, so the writer's forwarded votes 
 
 **Two issues after faults were read again, and stay.** An unreadable top that no running peer has may be a write that was saved on that member, the one that is down, and a liar. A get can then give no answer, and only a second copy of every open write would help.
 The lost vote still takes [a third round](bugs/restart-forgets-what-is-final.md#what-stays-open).
+
+## The sweep from seed 1310000000
+
+It ran on 299043c9. Each failure was replayed on a later build, whose report [says which command ends it](../crates/quorate-lab/SIMULATOR.md#the-checks).
+
+| Seed | What the trace shows | It ends by |
+|---|---|---|
+| 1311003114, with `--eras` | A swapped-in member needs the liar, which alone is in the hostile namespace's next era | Declaring the liar, which `status` calls `unverified` |
+| 1310005638 | An old member rebooted and has not merged the hostile namespace, so four newcomers need the liar there | The same |
+| 1310008795 | The liar's hollow votes keep four keys undecided, and a writer repeats them without end. A swapped-in member has room for one hint, its sessions close every second, and its watermark stays at zero. Which of those bounds holds it was not found | Declaring the liar. `status` gives `undecided`, and lists the liar among three missing members |
