@@ -14,6 +14,8 @@ To count every oversized `SET` with options was simpler, but `SET ... EX` of one
 **A `GET` before the refusal.** That fix looked only at the words behind the one that was refused. So it missed `SET k v GET IFEQ` with over 1 MiB to compare, a `SET` of over 16,384 words, and one for which memory ran out at or after its `GET`.
 A lack of memory already halts an ordered pipeline, so that last way was open only to unordered ones. The parser now also looks at the words that it holds, and one function decides how each discarded word is read. It no longer takes a key or a value `get` for the option.
 
-**Tests.** `a_delete_does_not_follow_a_copy_or_a_script_that_is_too_large_to_run`, and `a_refused_set_shows_its_get_wherever_it_is_refused`, which lets the room run out at every byte. The mutant is `refused-set-forgets-its-earlier-get`.
+**A read with no place in the queues.** A command on many keys can be read whole, and then be refused for the memory that its keys would take. That held nothing, so in an unordered pipeline a `DEL` followed such an `MGET`. It now holds every key. This came from reading each place that answers a command before it is a step.
+
+**Tests.** `a_delete_does_not_follow_a_read_that_the_gateway_has_no_memory_for`, `a_delete_does_not_follow_a_copy_or_a_script_that_is_too_large_to_run`, and `a_refused_set_shows_its_get_wherever_it_is_refused`, which lets the room run out at every byte. The mutants are `refused-set-forgets-its-earlier-get` and `shed-read-holds-nothing`.
 
 **Cost.** These commands hold every key, so a connection that pipelines is retired at its next write.

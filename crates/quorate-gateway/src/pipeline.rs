@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::action::Reads;
 use crate::call::Call;
 use crate::command::{COMMANDS, Gather, Plan, Work};
 use crate::deadlines::{Arrival, Terms};
@@ -150,6 +151,14 @@ impl<S: Store> Pipeline<S> {
             Err(reply) => (0, reply.size()),
         };
         if more > request.room {
+            let reads = match &work {
+                Ok(Work::Each { action, .. }) => action.reads(),
+                Ok(Work::Call(call)) => call.reads() != Reads::Nothing,
+                Err(_) => false,
+            };
+            if reads {
+                self.lanes.note_oversized_read();
+            }
             (work, keys, more) = (Err(Failure::not_applied(NO_ROOM).into_reply()), 0, 0);
             self.note_shed();
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use super::{Fate, Gateway, apply, each, request};
+use crate::budget::Budget;
 use crate::limits::MAX_DEPTH;
 
 const UNREAD: &str = "-NOTAPPLIED an earlier read of this key in the pipeline has failed|";
@@ -89,6 +90,23 @@ async fn a_delete_does_not_follow_a_read_that_is_too_large_to_run() {
         peer.send([request(&["INCR", "n"]), read, request(&["DEL", "0"])].concat()).await;
         let replies = peer.replies().await;
         assert!(replies.starts_with(":1|") && replies.ends_with(UNREAD), "{case}");
+    }
+}
+
+/// Their requests fit, and their places in the queues don't.
+#[apply(both_modes)]
+async fn a_delete_does_not_follow_a_read_that_the_gateway_has_no_memory_for() {
+    let keys = String::from_iter((0..2000).map(|it| format!(" {it}")));
+    for (command, reads) in [("MGET", true), ("SUNION", true), ("UNLINK", false)] {
+        let gateway = Gateway::with(|shared| shared.budget = Budget::new(1 << 19));
+        gateway.fill(1, 1);
+        let replies = gateway.connect().ask(&format!("{command}{keys}|DEL 0")).await;
+        assert!(replies.starts_with("-NOTAPPLIED the gateway has no memory"), "{replies}");
+        assert_eq!(
+            replies.ends_with(":1|"),
+            !reads && !gateway.0.is_ordered,
+            "{command}: {replies}"
+        );
     }
 }
 
