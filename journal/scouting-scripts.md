@@ -21,6 +21,7 @@ All but the last were weighed on paper.
 The ordinary run comes first, unchanged. If it has lacked a key after using an undeclared one that it had, or has failed for a page, a *scout* runs on the same values with the better guesses. Nothing of a scout counts but the names and pages that it has asked for. So a wrong guess costs reads, and never an answer.
 
 - A scout guesses 16 keys for each that it knows. A script that probes for a free name would otherwise ask for 1,024.
+- It guesses 4 MiB, and its keys are only read until a run writes them. The first version lacked both, so keys that were never needed could have passed a transaction's limit, or been locked.
 - Its keys are taken only if they at least double the ordinary run's finds, so a script with a few levels of names reads what it did before.
 - It has twice the ordinary run's time and 10 ms, since a guess can make a loop endless.
 
@@ -35,4 +36,4 @@ The first column is by reading, and the second is what the tests assert.
 
 ## What is left
 
-A chain in which each value names the next key needs a round for each link, and no guess can help.
+A chain in which each value names the next key needs a round for each link, and no guess can help. A key that only a scout wanted can still fail the script, if it is damaged or its group is down.

@@ -421,7 +421,7 @@ proptest! {
     }
 }
 
-/// It compares the thread's CPU times, which were a hundredfold apart with Lua's own hash.
+/// It compares the thread's CPU times, which are thirtyfold apart with Lua's own hash.
 #[test]
 fn strings_that_differ_in_few_bytes_take_no_longer_than_others() {
     let cpu = |string: &str| {

@@ -110,7 +110,8 @@ impl Scope {
             let had = HashSet::from_iter(keys.iter().map(|key| key.name.clone()));
             let more = Vec::from_iter(more.into_iter().filter(|key| !had.contains(&key.name)));
             if more.len() >= keys.len().saturating_sub(self.keys.len()) {
-                keys.extend(more);
+                // A lock of a key that the script never comes to could leave a record.
+                keys.extend(more.into_iter().map(|key| Declared { may_write: false, ..key }));
                 keys.truncate(MAX_KEYS);
             }
         }

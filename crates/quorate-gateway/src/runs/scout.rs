@@ -12,6 +12,8 @@ use crate::resp::Reply;
 /// How many keys it guesses for each that it knows, and among how many of the latest it chooses a model. So a script
 /// that goes on for as long as keys exist asks for few that it does not need.
 const GUESSES_A_KEY: usize = 16;
+/// It guesses values of so many bytes, since keys that are not needed count toward a transaction's limit.
+const MOST_GUESSED: usize = 4 << 20;
 /// It guesses no element once so many bytes of pages are held or wanted.
 const MOST_PAGES: usize = 8 << 20;
 
@@ -20,6 +22,7 @@ pub(super) struct Scout {
     /// The undeclared keys that it was given and has used, with what they held.
     known: Vec<(Bytes, Option<Value>)>,
     guessed: usize,
+    guessed_bytes: usize,
     /// The last reply of each command.
     replies: HashMap<&'static str, Reply>,
 }
@@ -32,7 +35,7 @@ impl Scout {
     /// The value of the known key whose name is most like this one.
     pub(super) fn guess(&mut self, key: &[u8]) -> Option<Value> {
         self.guessed += 1;
-        if self.guessed > GUESSES_A_KEY * self.known.len() {
+        if self.guessed > GUESSES_A_KEY * self.known.len() || self.guessed_bytes >= MOST_GUESSED {
             return None;
         }
         let likeness = |other: &[u8]| {
@@ -41,7 +44,9 @@ impl Scout {
             start.count() + end.count()
         };
         let latest = &self.known[self.known.len().saturating_sub(GUESSES_A_KEY)..];
-        latest.iter().max_by_key(|(name, value)| (value.is_some(), likeness(name)))?.1.clone()
+        let (_, model) =
+            latest.iter().max_by_key(|(name, value)| (value.is_some(), likeness(name)))?;
+        model.clone().inspect(|it| self.guessed_bytes += it.bytes.len())
     }
 
     /// Replaces the `reply` of a command that has lacked a page by that command's last one.

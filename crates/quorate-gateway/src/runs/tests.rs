@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_client::keys::Role;
-use quorate_client::{Content, History, Kind, Times};
+use quorate_client::{Content, Declared, History, Kind, Times};
 use quorate_commands::{Anchor, Data, Edition, List, PageId, Pages, Value};
 use quorate_protocol::time::{Now, SECOND};
 use quorate_scripts::Limits;
@@ -233,6 +233,25 @@ async fn a_script_that_computes_with_many_undeclared_keys_needs_few_runs() {
         assert_eq!(reply, Reply::Integer(sum), "{source}");
         assert!(runs <= most_runs && keys <= most_keys, "{runs} runs, {keys} keys: {source}");
     }
+}
+
+/// A guess takes the script past its true end, which is the second key.
+#[tokio::test]
+async fn a_scout_asks_for_few_large_values_and_for_no_lock() {
+    let source = "for n = 0, 99 do if redis.call('strlen', n) < 2 then return n end redis.call('del', n) end";
+    let mut scope = Arc::into_inner(job(&[source, "0"]).scope).unwrap();
+    scope.keys = [Declared { name: "0".into(), may_write: true, required: None }].into();
+    let values = vec![Some(Content::string(vec![0; 1 << 20].into()))];
+    let shown = Shown { values, histories: vec![History { written_at: None, script_time: None }] };
+    let cpu = Duration::from_secs(3600);
+    let limits = Limits { deadline: (Instant::now() + cpu).into(), cpu, memory: 64 << 20 };
+    let Ran::NeedsKeys(keys, _) = scope.run(&shown, None, (limits, &|_| true)) else {
+        panic!("it lacks no key")
+    };
+    assert_eq!(
+        Vec::from_iter(keys.iter().map(|it| it.may_write)),
+        [true, false, false, false, false, false]
+    );
 }
 
 /// The last attempt took 1,000 s, so the next is expected to have its keys as long from now.
