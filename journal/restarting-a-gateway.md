@@ -79,6 +79,8 @@ New callers wait until the old run's last connection has ended, and their writes
 | Case | Why | Test |
 |---|---|---|
 | A command of ioredis or Jedis crosses the close | No moment is safe for a caller that never looks. To hand its connection over, the next run would need its login, its scripts and its place in the order of closes, and a TLS session can't be handed over | `a_command_that_crosses_a_restarts_close_fails.py` |
+| A pipeline that is still arriving after 250 ms loses its connection, and has run in part | To wait for it would refuse the others' writes. A tester showed it with 100,000 commands, and the reference now states it | None |
+| A command that takes most of its timeout holds up the restart | To give it up would leave its outcome unknown. Beside an endless script, 13 of 15 waiting `SET`s were refused, and 9 beside a bulk load on crowded cores. Two runs at once would not share one order of closes | `known_issue_a_slow_command_holds_up_a_restart` |
 | A slow reader whose pipeline has a write holds up the restart | Either it loses an outcome, or the others get a refusal that is true and safe to repeat | `known_issue_a_writer_that_reads_slowly_holds_up_a_restart` |
 
 ## A second reading of the test

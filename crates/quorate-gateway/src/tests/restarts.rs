@@ -57,6 +57,20 @@ async fn known_issue_a_writer_that_reads_slowly_holds_up_a_restart() {
     assert!(read_slowly("INCR n").await.0 < DEFAULT_TIMEOUT, "the waiting writes are refused");
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the waiting writes are refused")]
+async fn known_issue_a_slow_command_holds_up_a_restart() {
+    let gateway = Gateway::new();
+    let (mut peer, began) = (gateway.connect(), Instant::now());
+    gateway.script([Fate::After(1400)]);
+    peer.send("INCR n\n").await;
+    sleep(MOMENT).await;
+    gateway.0.restart.get_or_init(Instant::now);
+    gateway.0.stopping.cancel();
+    peer.replies_until_closed().await;
+    assert!(began.elapsed() < DEFAULT_TIMEOUT * 7 / 8, "the waiting writes are refused");
+}
+
 /// Its asyncio pool looks only at what it has read with the reply.
 #[apply(both_modes)]
 async fn redis_py_gets_a_sign_of_the_close_with_its_last_reply() {
