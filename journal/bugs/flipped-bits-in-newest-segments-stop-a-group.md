@@ -34,9 +34,32 @@ a whole store for a header's bytes, and a report for all others.
 **The bitmap** had the same weakness for longer, as a tester, a model, suspected. Only a start read it, so damage could gather on several members until an upgrade. The scrub now reads it in each round, and has a bad one saved anew.
 `the_scrub_has_a_damaged_bitmap_replaced` hung before.
 
-Notes got no such fix. A second copy in the frame would double every checkpoint, and a bad sector would mostly take both. Sealing the segment at each stop would help only after clean stops, and needs room that a full disk lacks.
-`known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk` shows it.
+## Every bit
 
-**What is left.** A disk still counts as lost if the damage is in a frame's notes, which may have been about any key, in several parts of one frame, as a zeroed sector among small records is, or in a frame that 0.4.0 wrote.
+Three kinds of flipped bit still cost the disk. A developer, a model, found the second with a test that flips a bit of each byte, and the third by reading.
+
+| The bit was in | Fix | What confirms the guess |
+|---|---|---|
+| A frame's notes, marks or checkpoint | `log/meta_parity.rs` adds the exclusive or of up to 16 stripes of them. A start tries the difference on each stripe, in steps of half a stripe | The checksum of the notes, for at most 32 guesses |
+| The namespace of a block's proofs, which all its records' keys come from | Each of its 64 bits is tried against the part's checksum | The parity of the blocks |
+| The value of an open top, whose exact ballot a start needs | The difference of the checksums gives the place of the bit | The record's fingerprint, which the summary or the parity has |
+
+| Option for the notes | Why not |
+|---|---|
+| A second copy | It doubles every checkpoint |
+| Correct one bit by the checksum alone, which would serve old frames too | Other damage to a checkpoint of 100 kB would pass for one bit once in 5,000 times. Unlike a record, a note has no fingerprint |
+| Seal the segment at each stop | It helps only after clean stops, and needs room that a full disk lacks |
+| Put the parity at the frame's end, and search for it | A writer could plant lookalikes in its values, and each costs a checksum. Now only 33 places are tried |
+
+The new parity is a void value too, so frames with and without it are read by the same code. It costs 28 B for each commit, and a sixteenth of long notes and checkpoints.
+
+**The tests** are `no_flipped_bit_in_the_newest_segment_costs_the_disk`, `a_zeroed_page_of_a_long_note_is_mended_and_two_are_reported` and `a_flipped_bit_in_an_open_top_costs_only_its_value`. Three older ones changed:
+
+- `damage_among_the_latest_commits_is_not_read_as_the_end` now demands a whole store for every byte before the first record.
+- `a_flipped_bit_in_the_log_is_harmless_or_reported` demanded over five reports, and single bits no longer give that many. It now also damages 400 bytes at each of the same places.
+- `an_earlier_copy_of_any_segment_counts_as_damage` has values that are 5 B shorter, which keeps its frames' length.
+
+**What is left.** A disk still counts as lost if the damage is in several parts of one frame, as a zeroed sector among small records is, in the notes of a frame that 0.5.0 wrote, or in more than one bit of an open top.
+After a crash, a flipped bit in the very last commit can't be told from a torn write, so that commit is dropped. `known_issue_a_zeroed_sector_of_the_newest_segment_costs_the_disk` shows the first.
 
 A later attempt is in [the store's unfinished fixes](../unfinished-fixes-of-the-store.md).

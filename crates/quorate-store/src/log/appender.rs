@@ -19,7 +19,7 @@ use super::segment::Segment;
 use super::state::{self, State};
 use super::summary::Entry;
 use super::updates::Plan;
-use super::{marks, presence};
+use super::{marks, meta_parity, presence};
 use crate::name::{DRAFT, Name, spare};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
@@ -148,7 +148,7 @@ impl Appender {
         let capacity = state.directory.files.capacity().unwrap_or(0);
         let mut appender = Self {
             allocated: active.length(),
-            checkpoint_bytes: notes + marks,
+            checkpoint_bytes: notes + marks + meta_parity::length((notes + marks) as usize) as u64,
             segment_bytes: 0,
             slack: Slack::new(options.slack_percent, options.least_slack_bytes, Instant::now()),
             was_due: false,
@@ -467,6 +467,7 @@ impl Appender {
             this.state.show(&this.active, meta, &frame.summary, start + length as u64);
             let mut growth = this.state.marks.lock().bytes() as i64 - marks as i64;
             growth += state::apply(&mut this.state.notes.lock(), &meta.notes);
+            growth += growth / meta_parity::STRIPES as i64;
             this.checkpoint_bytes = this.checkpoint_bytes.saturating_add_signed(growth);
             this.room.cover(this.active.live_bytes(), this.checkpoint_bytes);
             Ok(length)

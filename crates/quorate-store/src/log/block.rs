@@ -7,6 +7,8 @@
 //!
 //! A part is encoded before its place in the log is known, and [`place`] then ties it there.
 
+mod guesses;
+
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -124,6 +126,11 @@ pub fn aside(contents: &[u8], seed: u64) -> Vec<u8> {
     seal(&mut part, 0, Header::VOID);
     place(&mut part, seed);
     part
+}
+
+/// The contents of the [`aside`] that `bytes` start with, unless it is damaged or another part.
+pub fn read_aside(bytes: &[u8], seed: u64) -> Option<&[u8]> {
+    unseal(bytes, seed).filter(|(header, _)| header.step_bytes == Header::VOID).map(|it| it.1)
 }
 
 /// The header and contents of the part that `bytes` start with, unless it is damaged.
@@ -406,49 +413,6 @@ impl<'a> Reader<'a> {
             at += PREFIX + header.length;
         }
         Some(sums)
-    }
-
-    /// Like [`Reader::all`], but it passes over one bad part, and gives no proofs. It guesses what that part
-    /// was, so the caller must check what it gives.
-    pub fn all_but_one(self, mut visit: impl FnMut(RecordRef<'a>, u32)) -> Option<()> {
-        let (mut at, mut values, mut has_guessed) = (0, Vec::new(), false);
-        while at < self.bytes.len() {
-            let (end, is_proofs) = match self.part(at) {
-                Some((header, contents)) => {
-                    values.extend(decode_value(header, contents).map(|value| (value, at)));
-                    (at + PREFIX + header.length, header.index == Header::PROOFS)
-                }
-                None if std::mem::replace(&mut has_guessed, true) => return None,
-                None => self.guess_part(at)?,
-            };
-            if is_proofs {
-                let namespace = Namespace(*self.bytes.get(at + PREFIX + 2..)?.first_chunk()?);
-                for ((id, header, ciphertext), at) in values.drain(..) {
-                    let record = RecordRef {
-                        key: Key { namespace, id },
-                        header: Cow::Owned(header),
-                        fingerprint: Fingerprint::ABSENT,
-                        ciphertext,
-                        signer: &[0; 32],
-                        signature: &[0; 64],
-                        sides: 0,
-                        siblings: Default::default(),
-                    };
-                    visit(record, self.base + at as u32);
-                }
-            }
-            at = end;
-        }
-        Some(())
-    }
-
-    /// Where the bad part at `at` ends, and whether it ends a block. One bit of its header may be wrong.
-    fn guess_part(&self, at: usize) -> Option<(usize, bool)> {
-        let prefix = u64::from_le_bytes(*self.bytes[at..].first_chunk()?);
-        [0].into_iter().chain((32..64).map(|bit| 1 << bit)).find_map(|flip: u64| {
-            let end = at + PREFIX + Header::of(&(prefix ^ flip).to_le_bytes())?.length;
-            Some((end, end == self.bytes.len() || self.part(end)?.0.index == 0))
-        })
     }
 }
 

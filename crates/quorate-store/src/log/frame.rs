@@ -1,6 +1,6 @@
 //! Frames: each is one commit, written and synced as a unit.
 //!
-//! A frame is a [`Header`], its [`Meta`], blocks, and their [`parity`]. It is synced before the next is begun,
+//! A frame is a [`Header`], its [`Meta`] with a [parity](meta_parity), and blocks with [theirs](parity). It is synced before the next is begun,
 //! so only the last can be torn, and a bad one with any header after it is damage.
 
 use std::borrow::Cow;
@@ -18,7 +18,7 @@ use super::retention::{Change, Retention};
 use super::segment::{Segment, if_sound};
 use super::state::NoteChange;
 use super::summary::{Entry, Summary, Totals, height};
-use super::{append, checksum, log1, parity};
+use super::{append, checksum, log1, meta_parity, parity};
 use crate::name::Name;
 
 /// The encoded size of a [`Header`] and its checksum.
@@ -105,12 +105,17 @@ impl Frame {
         self.summary.totals = Totals::default();
         append(&mut self.bytes, &([0_u8; HEADER], 0_u32, meta));
         self.end_meta(self.bytes.len());
+        self.bytes.resize(self.blocks_start(), 0);
         self.add_marks(&meta.marks);
     }
 
     fn end_meta(&mut self, end: usize) {
         self.meta_end = end;
         self.bytes[HEADER..][..4].copy_from_slice(&((end - HEADER - 4) as u32).to_le_bytes());
+    }
+
+    fn blocks_start(&self) -> usize {
+        self.meta_end + meta_parity::length(self.meta_end - HEADER)
     }
 
     /// Adds the marks to a [`Meta`] that was begun with none. Any records make way.
@@ -121,10 +126,13 @@ impl Frame {
         self.encoder.close(&mut self.bytes);
         let mut added = Vec::new();
         append(&mut added, marks);
+        let old = self.meta_end..self.blocks_start();
+        self.end_meta(old.start + added.len());
+        added.resize(self.blocks_start() - old.start, 0);
+        let shift = (added.len() - old.len()) as u32;
         let offsets = self.summary.entries.iter_mut().map(|entry| &mut entry.offset);
-        offsets.chain(&mut self.encoder.parts).for_each(|offset| *offset += added.len() as u32);
-        self.bytes.splice(self.meta_end..self.meta_end, added.iter().copied());
-        self.end_meta(self.meta_end + added.len());
+        offsets.chain(&mut self.encoder.parts).for_each(|offset| *offset += shift);
+        self.bytes.splice(old, added);
     }
 
     pub fn push(&mut self, record: &RecordRef) {
@@ -153,7 +161,11 @@ impl Frame {
     pub fn place(&mut self, name: Name, offset: u64, position: Position) {
         self.encoder.close(&mut self.bytes);
         self.summary.entries.iter_mut().for_each(|entry| entry.offset += offset as u32);
-        let mut sums = Vec::with_capacity(4 * self.encoder.parts.len());
+        let seed = name.seed(offset + self.meta_end as u64);
+        let parity = meta_parity::encode(&self.bytes[HEADER..self.meta_end], seed);
+        self.bytes[self.meta_end..][..parity.len()].copy_from_slice(&parity);
+        let mut sums = Vec::with_capacity(4 * (self.encoder.parts.len() + 2));
+        sums.extend_from_slice(&parity[..4]);
         for &at in &self.encoder.parts {
             sums.extend(block::place(
                 &mut self.bytes[at as usize..],
@@ -172,7 +184,7 @@ impl Frame {
         let header = Header { salt: name.salt, position, body_length, body_sum };
         self.bytes[..HEADER].copy_from_slice(&header.encode(name, offset));
         self.summary.totals.checksums = body_sum.into();
-        self.summary.totals.blocks = (self.bytes.len() - self.meta_end) as u64;
+        self.summary.totals.blocks = (self.bytes.len() - self.blocks_start()) as u64;
     }
 }
 
@@ -212,10 +224,13 @@ pub fn scan(name: Name, bytes: &[u8], synced: u64) -> Scan {
         let Some((start, header)) = rebuilt.or(next) else { break };
         scan.damaged |= start != scan.last.end;
         from = start + HEADER + header.body_length as usize;
-        let decoded = decode(name, bytes, start, &header).or_else(|| {
-            let was_synced = from as u64 <= synced || next_header(name, bytes, from).is_some();
-            let decoded = was_synced.then(|| decode_by_parity(name, bytes, start, &header))?;
-            decoded.inspect(|_| scan.has_bad_part = true)
+        let Some(body) = bytes.get(start + HEADER..from) else { continue };
+        let decoded = decode(name, body, start, &header).or_else(|| {
+            (from as u64 <= synced || next_header(name, bytes, from).is_some()).then_some(())?;
+            let mended = meta_parity::mend(body, |at| name.seed((start + HEADER + at) as u64));
+            mended.and_then(|body| decode(name, &body, start, &header)).or_else(|| {
+                decode_by_parity(name, body, start, &header).inspect(|_| scan.has_bad_part = true)
+            })
         });
         let Some((meta, found)) = decoded else { continue };
         // The records of a lost frame keep their positions.
@@ -235,7 +250,8 @@ pub fn first(segment: &Segment) -> io::Result<Option<Meta<'static>>> {
     let header = read(HEADER)?.and_then(|bytes| next_header(segment.name, &bytes, 0));
     let Some((_, header)) = header else { return Ok(None) };
     let bytes = read(HEADER + header.body_length as usize)?;
-    Ok(bytes.and_then(|bytes| decode(segment.name, &bytes, 0, &header)).map(|(meta, _)| meta))
+    let decoded = bytes.and_then(|bytes| decode(segment.name, &bytes[HEADER..], 0, &header));
+    Ok(decoded.map(|(meta, _)| meta))
 }
 
 fn next_header(name: Name, bytes: &[u8], from: usize) -> Option<(usize, Header)> {
@@ -272,14 +288,21 @@ fn split_body(body: &[u8]) -> Option<(&[u8], &[u8])> {
     body.split_at_checked(4 + u32::from_le_bytes(*body.first_chunk()?) as usize)
 }
 
+/// How much of the `body` of the frame at `start` its records take, if its meta has this length.
+fn blocks_length(name: Name, body: &[u8], start: usize, meta: usize) -> u64 {
+    let (rest, seed) = (&body[meta..], name.seed((start + HEADER + meta) as u64));
+    let parity = meta_parity::decode(meta, rest, seed).map_or(0, |_| meta_parity::length(meta));
+    (rest.len() - parity) as u64
+}
+
+/// Decodes the `body` of the frame at `start`.
 fn decode(
     name: Name,
-    bytes: &[u8],
+    body: &[u8],
     start: usize,
     header: &Header,
 ) -> Option<(Meta<'static>, Summary)> {
-    let end = start + HEADER + header.body_length as usize;
-    let (seed, body) = (name.seed(start as u64), bytes.get(start + HEADER..end)?);
+    let (seed, end) = (name.seed(start as u64), start + HEADER + body.len());
     let (mut blocks, mut summary) = (body, Summary::default());
     let meta = if name.is_log1() {
         (checksum(seed, body) == header.body_sum).then_some(())?;
@@ -291,8 +314,8 @@ fn decode(
     };
     let reader = Reader::new(name, (end - blocks.len()) as u32, blocks);
     let sums = reader.all(|record, offset| summary.push(&hashed(record), offset))?;
-    (summary.totals.checksums, summary.totals.blocks) =
-        (header.body_sum.into(), blocks.len() as u64);
+    summary.totals.checksums = header.body_sum.into();
+    summary.totals.blocks = blocks_length(name, body, start, body.len() - blocks.len());
     let meta = meta.or_else(|| {
         let bytes = &body[..body.len() - blocks.len()];
         (body_sum(seed, bytes, &sums) == header.body_sum).then_some(())?;
@@ -314,13 +337,12 @@ fn decode_meta(bytes: &[u8]) -> Option<Meta<'static>> {
 /// Decodes a frame that has one bad part. Its summary lists the unreadable records too, as a sealed segment's does.
 fn decode_by_parity(
     name: Name,
-    bytes: &[u8],
+    body: &[u8],
     start: usize,
     header: &Header,
 ) -> Option<(Meta<'static>, Summary)> {
-    let end = start + HEADER + header.body_length as usize;
-    let (body, stored) = bytes.get(start + HEADER..end)?.split_last_chunk()?;
-    let (meta, blocks) = split_body(body)?;
+    let (end, (rest, stored)) = (start + HEADER + body.len(), body.split_last_chunk()?);
+    let (meta, blocks) = split_body(rest)?;
     let reader = || Reader::new(name, (start + HEADER + meta.len()) as u32, blocks);
     let (mut summary, mut rows) = (Summary::default(), Vec::new());
     reader().all_but_one(|record, offset| {
@@ -342,6 +364,6 @@ fn decode_by_parity(
     }
     summary.entries.extend(rows.iter().map(|(entry, _)| entry));
     summary.totals.checksums = header.body_sum.into();
-    summary.totals.blocks = (blocks.len() + parity::LENGTH) as u64;
+    summary.totals.blocks = blocks_length(name, body, start, meta.len());
     Some((decode_meta(meta)?, summary))
 }

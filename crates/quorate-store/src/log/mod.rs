@@ -17,6 +17,7 @@ mod listing;
 mod live;
 mod log1;
 mod marks;
+mod meta_parity;
 mod namespaces;
 mod parity;
 #[cfg(test)]

@@ -104,9 +104,10 @@ impl State {
             for run in segment::runs(&entries) {
                 let mut reader = segment.read_run(run, segment.length(), &mut buffer)?;
                 for &(ordinal, summary::Entry { key, fingerprint, offset, .. }) in run {
-                    let value = reader.value(&key, offset);
-                    let (header, _) = value.ok_or_else(|| segment.bad_checksum(offset.into()))?;
-                    out.push((key, Rank { ballot: header.ballot, fingerprint }, open[&ordinal]));
+                    let ballot = (reader.value(&key, offset).map(|(header, _)| header.ballot))
+                        .or_else(|| reader.guess_ballot(&key, offset, fingerprint))
+                        .ok_or_else(|| segment.bad_checksum(offset.into()))?;
+                    out.push((key, Rank { ballot, fingerprint }, open[&ordinal]));
                 }
             }
         }

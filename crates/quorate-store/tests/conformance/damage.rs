@@ -105,9 +105,10 @@ fn damage_among_the_latest_commits_is_not_read_as_the_end() {
     let image = Image::of(dir.path());
     let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
     let value = bytes.windows(40).position(|window| window == [1; 40]).unwrap();
+    let first_record = memchr::memmem::find(bytes, &crate::author::key(0).id.0).unwrap() - 8;
     for at in 0..value + 80 {
         let is_whole = check_honest(flipped(&image, name, at).path(), &model).is_none();
-        assert_eq!(is_whole, is_in_header(bytes, at), "byte {at}");
+        assert_eq!(is_whole, at < first_record, "byte {at}");
     }
 }
 
@@ -168,13 +169,52 @@ fn is_in_header(bytes: &[u8], at: usize) -> bool {
     (at.saturating_sub(27)..=at).any(|start| bytes[start..].starts_with(&bytes[..8]))
 }
 
+/// That covers the checkpoint, each commit's notes, their lengths and their parities.
+#[test]
+fn no_flipped_bit_in_the_newest_segment_costs_the_disk() {
+    let (image, model) = unsealed(&[2, 0, 1, 0], 40);
+    let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    for at in 0..=bytes.iter().rposition(|&byte| byte != 0).unwrap() {
+        let dir = flipped(&image, name, at);
+        let store = open(dir.path());
+        assert!(!store.damaged, "byte {at} cost the whole store");
+        assert_eq!(BTreeMap::from_iter(store.reader.notes().unwrap()), model.notes, "byte {at}");
+        assert_eq!(listing(&store.reader), model.fingerprints(), "byte {at}");
+    }
+}
+
+/// Opens a store whose newest segment has zeros for these runs of a long note.
+fn with_zeros_in_a_note(runs: &[std::ops::Range<usize>]) -> (bool, bool) {
+    let note = Vec::from_iter((0..160_000_u32).map(|n| (n * 31 % 251 + 1) as u8));
+    let (dir, notes) = (tempfile::tempdir().unwrap(), vec![(b"long".to_vec(), Some(note.clone()))]);
+    let mut store = open(dir.path());
+    store.writer.commit(&Commit { notes, ..Commit::default() }, || Ok(())).unwrap();
+    drop(store);
+    let mut image = Image::of(dir.path());
+    let name = image.data_files().last().unwrap().0.clone();
+    let bytes = image.0.get_mut(&name).unwrap();
+    let start = memchr::memmem::find(bytes, &note).unwrap();
+    runs.iter().for_each(|run| bytes[start..][run.clone()].fill(0));
+    let dir = image.restore();
+    let store = open(dir.path());
+    (store.damaged, store.reader.notes().unwrap().contains(&(b"long".to_vec(), note)))
+}
+
+#[test]
+fn a_zeroed_page_of_a_long_note_is_mended_and_two_are_reported() {
+    for start in (0..150_000).step_by(3001) {
+        assert_eq!(with_zeros_in_a_note(&[(start..start + 4096); 1]), (false, true), "at {start}");
+    }
+    assert_eq!(with_zeros_in_a_note(&[0..4096, 50_000..54_096]), (true, false));
+}
+
 #[test]
 #[should_panic(expected = "the disk counts as lost")]
-fn known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk() {
-    let (image, _) = unsealed(&[3, 1], 40);
-    let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
-    let note = memchr::memmem::find(bytes, b"counter").unwrap();
-    assert!(!open(flipped(&image, name, note).path()).damaged, "the disk counts as lost");
+fn known_issue_a_zeroed_sector_of_the_newest_segment_costs_the_disk() {
+    let (mut image, _) = unsealed(&[3, 3, 3], 40);
+    let name = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap().0.clone();
+    image.0.get_mut(&name).unwrap()[512..1024].fill(0);
+    assert!(!open(image.restore().path()).damaged, "the disk counts as lost");
 }
 
 #[test]

@@ -196,7 +196,7 @@ fn an_earlier_copy_of_any_segment_counts_as_damage() {
     let (mut image, mut model, mut copies) = (Image::default(), Model::default(), Vec::new());
     for start in (0..90).step_by(10) {
         copies.extend(image.data_files().last().map(|(name, bytes)| (name.clone(), bytes.clone())));
-        image = extend_by(&image, &mut model, 1, start..start + 10, (6, 177));
+        image = extend_by(&image, &mut model, 1, start..start + 10, (6, 172));
     }
     assert_eq!(&copies.last().unwrap().0, image.data_files().last().unwrap().0);
     // This one was copied when it was full, and lacks only its summary.

@@ -96,9 +96,13 @@ fn a_flipped_bit_in_the_log_is_harmless_or_reported() {
     for (name, bytes) in image.data_files() {
         // The middle of a long segment is one value.
         for at in (0..bytes.len()).filter(|at| !(3000..58_000).contains(at)).step_by(173) {
-            let mut image = image.clone();
-            image.0.get_mut(name).unwrap()[at] ^= 0x10;
-            reported += usize::from(owns_up(&image, &model));
+            // The store mends most single bits.
+            for run in [1, 400] {
+                let mut image = image.clone();
+                let bytes = image.0.get_mut(name).unwrap().iter_mut();
+                bytes.skip(at).take(run).for_each(|byte| *byte ^= 0x10);
+                reported += usize::from(owns_up(&image, &model));
+            }
         }
     }
     assert!(reported > 5);
@@ -157,6 +161,27 @@ fn an_unreadable_top_keeps_its_entry_until_it_is_replaced_erased_or_dropped() {
     // Until it has a summary or is gone, a start would read its bad frame.
     eventually(|| !damaged.exists());
     reopen(store, dir.path(), &model);
+}
+
+#[test]
+fn a_flipped_bit_in_an_open_top_costs_only_its_value() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Tops::default());
+    let mut store = open(dir.path());
+    model.commit(&mut store, &storing(values(0..3, 1), State::Accepted));
+    let expected = store.reader.open_tops().unwrap();
+    drop(store);
+    let image = Image::of(dir.path());
+    let (name, bytes) = image.data_files().last().unwrap();
+    let [start, end] = [1, 2].map(|it| memchr::memmem::find(bytes, &key(it).id.0).unwrap() - 8);
+    for at in start..end {
+        let mut image = image.clone();
+        image.0.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
+        let dir = image.restore();
+        let store = open(dir.path());
+        assert_eq!(store.reader.open_tops().as_ref(), Ok(&expected), "byte {at}");
+        assert_eq!(read(&store.reader, &key(1)), Err(Damaged::Record(key(1))), "byte {at}");
+        assert!(!store.damaged && store.reader.damage().is_none(), "byte {at}");
+    }
 }
 
 #[test]
