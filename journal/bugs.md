@@ -10,7 +10,6 @@ Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug th
 | Job queues | Celery and Dramatiq keep their jobs in one hash, which holds 1 MiB. Their stock brokers drop a job that it refuses. With the recipes, Celery still drops one whose record a full namespace refuses, and Dramatiq a next step or a callback | [The recipes](../docs/redis-clients.md#job-queues) refuse the producer or stop the worker. Paged hashes would be a feature |
 | Failed pipelines | A first pipeline of which only one write has arrived looks like a caller that waits for each reply. A library whose retries are on sends again what crosses a close, and node-redis by default sends what it had yet to write. A write that another gateway has ended is refused even if its library hides errors | [failed-pipelines](failed-pipelines.md#what-is-left) |
 | phpredis's limits | A key or a value past its limit gets `ERR`, which phpredis hides. Programs that give no name match on that code, and nothing tells them from phpredis | [phpredis-hides-a-limit](bugs/phpredis-hides-a-limit.md) |
-| A6 | Read errors that last through a start pass for bad sectors. A full disk, or a copy that has yet to serve, keeps no way back from that, so on more than f members `salvage` loses keys that can be read again. **It has no test** | [undoing-a-rescue](undoing-a-rescue.md) |
 | Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
 | Closing a namespace | Once an outdated copy of the owner's file has reopened, `share` or `revoke` with the latest copy takes that rotation for the whole history. A lost member that is down when an offline salvage is delivered is not held | [reopen-trusts-a-partial-record](bugs/reopen-trusts-a-partial-record.md), [salvage-leaves-a-namespace-open](bugs/salvage-leaves-a-namespace-open.md) |
 | A repeated data key | If clocks were fast only after a restore's copies were made, and the owner's record is lost, a later rotation repeats an erased key if it begins in the very second of that one's number. **It has no test** | [reopening-repeats-a-data-key](bugs/reopening-repeats-a-data-key.md) |

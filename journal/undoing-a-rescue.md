@@ -33,6 +33,6 @@ I had planned to delete the marker at a return. That was needless, and would hav
 
 A healthy store pays one `stat` at its start. A rescue copies one more segment. Until the merge ends, compaction frees no file that the store had, and a thread spends up to a fifth of its time on the bad page.
 
-- A disk that fills gives the kept files up, since a member with a real bad sector must still be able to rebuild.
+- A disk that a merge fills gives the kept files up, since a member with a real bad sector must still be able to rebuild. One that is full at the start [waits for space](bugs/salvage-loses-what-the-disk-reads-again.md#full-disks).
 - A member returns only once all of its pages can be read, so one that also has a real bad sector stays lost.
 - A salvage that is given while the errors last loses what can't be read, as it says.

@@ -32,3 +32,20 @@ The cost is that such a member merges, where it used to fetch single records, an
 Zeros in the newest segment, the format file and a bitmap in use already raised the flag.
 
 `a_rescue_that_gives_up_records_of_a_sealed_segment_is_damage` fails each page of a segment, alone and with the page that says where its frames end. The mutant is `rescue-hides-lost-records`. The earlier tests failed whole files, as strace does, and so never left a summary sound.
+
+## Full disks
+
+A full disk kept no way back, so the loss remained where more than f members were full. It was known from reading, and a test of the store now shows it.
+The rescue destroyed before it knew that it could keep the old files, and a thread gave them up whenever the disk was full, even in a group that had stopped and needed no room.
+
+- A rescue that may cost records first checks for free space, of twice what it will copy. With less it changes nothing, and the replica goes on `waiting for the disk`, with the space that it needs in its log.
+- The old files are given up for room only by a commit that stores a write. A lost member gets writes only from a merge, so its group then has the data.
+
+| Option | Why not |
+|---|---|
+| Make the copies in the reserve | It has room for about one segment, and storage that a group shares fails under several |
+| Keep only the bad pages, and patch them back | The newest segment has been cut and appended to by then |
+
+**The cost** is availability. A member with a full disk and a real bad sector that fails its start stays down until it is given space, unless the sector held only a summary's entries. It used to rebuild by itself.
+
+The tests are `a_full_disk_waits_for_its_bad_pages_and_loses_nothing_once_they_can_be_read`, `a_disk_that_fills_after_a_rescue_keeps_the_way_back_until_it_merges` and `a_full_disk_gets_past_a_bad_page_of_a_summary`. The mutant is `rescue-ignores-a-full-disk`.

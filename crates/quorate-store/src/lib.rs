@@ -23,7 +23,7 @@ use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::write::Write;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
-use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
+use quorate_protocol::storage::writes::{Change, Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Commit, Damaged, Position, Space, Storage, Usage};
 
 use crate::directory::Directory;
@@ -201,12 +201,13 @@ pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError
 /// Gives up on the bad sectors of a closed store, so that it opens again, with what they held as damage.
 ///
 /// Each file with such a sector is replaced by a copy of what can be read, and is itself kept under a
-/// name that ends in `.unread`. This fails with [`OpenError::Unread`] if the whole disk is failing.
+/// name that ends in `.unread`. This fails with [`OpenError::Unread`] if the whole disk is failing,
+/// or if records may be lost and the disk has no room to keep the store as it was.
 ///
 /// Until [`Writer::confirm_rescue`], an open that can read those sectors returns the store to what it was before
 /// the rescue, and so forgets every commit since.
 pub fn rescue(dir: impl AsRef<Path>, options: Options) -> Result<(), OpenError> {
-    Directory::open(dir.as_ref(), options.owner, Some(log::zeros_may_hide_records)).map(drop)
+    Directory::open(dir.as_ref(), options.owner, Some(log::cost_of_zeros)).map(drop)
 }
 
 /// Reads a store. Clones are cheap, and all see the same commits.
@@ -350,6 +351,11 @@ impl WriteStore for Reader {
     }
 }
 
+fn stores_a_write(commit: &Commit) -> bool {
+    let mut changes = commit.updates.iter().flat_map(|(_, update)| &update.keys);
+    changes.any(|(_, change)| matches!(change, Change::Top(Some(_), _)))
+}
+
 /// Writes a store. Its calls block, so it belongs on a thread of its own.
 pub struct Writer {
     sink: log::Writer,
@@ -380,6 +386,11 @@ impl Writer {
             }
         }
         self.poisoned = !matches!(result, Ok(()) | Err(CommitError::Full));
+        // The kept files hold on to space that compaction would free. Writes come only from a merge, so the
+        // group can spare those files.
+        if self.has_undo && self.sink.is_full() && stores_a_write(commit) {
+            self.has_undo = undo::abandon(&self.directory.files, &"the disk is full").is_err();
+        }
         result
     }
 

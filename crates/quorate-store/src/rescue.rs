@@ -26,8 +26,19 @@ const LONGEST_BLOCK: u64 = (MAX_CIPHERTEXT + PAGE) as u64;
 /// Ends the name of a file that is kept.
 pub const KEPT: &str = ".unread";
 
-/// Says whether zeros in a sealed segment's bytes, from this offset on, may cost records that an open would not miss.
-pub type Judge = fn(Name, &[u8], u64) -> bool;
+/// What a file's zeros may cost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cost {
+    /// Only a summary, which the next open rebuilds.
+    Summary,
+    /// Anything, but the next open notices a loss.
+    Evident,
+    /// Records that the next open would not miss.
+    Hidden,
+}
+
+/// Judges the zeros in a sealed segment's bytes, from this offset on.
+pub type Judge = fn(Name, &[u8], u64) -> Cost;
 
 /// Keeps the file `name` under a second name, which the store neither reads nor removes.
 pub fn keep(files: &Files, name: &str) -> io::Result<()> {
@@ -49,18 +60,32 @@ pub fn run(
     (format_file, mut flag): (&str, Lock),
     bitmaps: Vec<String>,
     segments: &[Name],
-    zeros_may_hide_records: Judge,
+    judge: Judge,
 ) -> io::Result<Lock> {
     let segments = Vec::from_iter(segments.iter().map(Name::to_string));
     // The format file comes first, since it must take the flag before a segment changes.
     let names = [&[format_file.to_owned()], &bitmaps[..], &segments].concat();
     check_disk(files, &names)?;
-    let mut surveyed = Vec::new();
+    let (mut surveyed, mut copied) = (Vec::new(), 0);
     for name in &names {
-        surveyed.push((name, read(files, name)?.1));
+        let ((bytes, bad), is_newest) = (read(files, name)?, Some(name) == segments.last());
+        // The open copies the newest segment before it writes to that.
+        copied += bytes.len() as u64 * (u64::from(!bad.is_empty()) + u64::from(is_newest));
+        let Some(&first) = bad.first() else { continue };
+        // Zeros in the newest segment could pass for a torn write. In the format file they are a raised flag.
+        let cost = match Name::parse(name) {
+            Some(_) if is_newest => Cost::Hidden,
+            Some(sealed) => judge(sealed, &bytes, first),
+            None => Cost::Evident,
+        };
+        surveyed.push((name, bad, cost));
+    }
+    let needs_way_back = undo::exists(files) || surveyed.iter().any(|it| it.2 != Cost::Summary);
+    if needs_way_back {
+        check_room(files, copied)?;
     }
     let mut is_first = true;
-    for (name, bad) in surveyed.into_iter().filter(|(_, bad)| !bad.is_empty()) {
+    for (name, bad, cost) in surveyed {
         let (bytes, still_bad) = read(files, name)?;
         if still_bad != bad {
             return Err(erratic(name));
@@ -70,11 +95,8 @@ pub fn run(
         if std::mem::take(&mut is_first) {
             undo::prepare(files, format_file, &names[1..])?;
         }
-        // Zeros in the newest segment could pass for a torn write, and an open reads few records of a sealed one.
-        // A replica that saw no damage would vote, and so give up the way back. In the format file they are a raised flag.
-        let is_newest = Some(name) == segments.last();
-        let hides_records = |segment| zeros_may_hide_records(segment, &bytes, bad[0]);
-        if is_newest || Name::parse(name).is_some_and(hides_records) {
+        // A replica that saw no damage would vote, and so give up the way back.
+        if cost == Cost::Hidden {
             flag.write_all_at(FLAGGED, 0).and_then(|()| flag.sync_data())?;
         }
         let original = files.open(name)?;
@@ -82,13 +104,26 @@ pub fn run(
         if name == format_file {
             flag = copy;
         }
-        // The newest segment has no summary, so it loses the whole commit that a bad page is in.
-        if !is_newest && files.free_bytes()? < 2 * bytes.len() as u64 {
+        if !needs_way_back && files.free_bytes()? < 2 * bytes.len() as u64 {
             undo::abandon(files, &"the disk is full")?;
             trim(&original, &bad, bytes.len() as u64)?;
         }
     }
     Ok(flag)
+}
+
+/// Fails unless the disk has ample room for copies of so many bytes. Without those there is no way back, and the
+/// storage of a whole group may be failing only for now.
+fn check_room(files: &Files, copied: u64) -> io::Result<()> {
+    let lacking = (2 * copied).saturating_sub(files.free_bytes()?).div_ceil(1 << 20);
+    if lacking == 0 {
+        return Ok(());
+    }
+    let cause = format!(
+        "it needs {lacking} MiB more of free space to go on without its bad pages, and still \
+         return to them if they can be read again"
+    );
+    Err(io::Error::other(Damaged::Unread(cause)))
 }
 
 /// A bad sector fails every time. Errors that come and go are the path's, and every byte is in place.
@@ -148,10 +183,6 @@ fn replace(files: &Files, name: &str, bytes: &[u8]) -> io::Result<Lock> {
     // The copy may need their space. The open takes the reserve again.
     for room in &Vec::from_iter(spares().chain([RESERVE.into()])) {
         _ = files.remove(room);
-    }
-    // The files from before an earlier rescue may hold some too.
-    if files.free_bytes()? < 2 * bytes.len() as u64 {
-        undo::abandon(files, &"the disk is full")?;
     }
     let draft = Lock::take(files.create(DRAFT)?)?;
     draft.write_all_at(bytes, 0).and_then(|()| draft.sync_all())?;

@@ -153,21 +153,13 @@ fn first_error(file: &File) -> Option<u64> {
     }
 }
 
-/// Starts the thread that tells the `directory` once the kept files can be read. They hold on to space that
-/// compaction would free, so it discards them once the disk `is_full`.
-pub fn spawn_watcher(
-    directory: Arc<Directory>,
-    is_full: impl Fn() -> bool + Send + 'static,
-) -> io::Result<Background> {
+/// Starts the thread that tells the `directory` once the kept files can be read.
+pub fn spawn_watcher(directory: Arc<Directory>) -> io::Result<Background> {
     Background::spawn("store-undo", move |pacer| {
         let (files, mut bad) = (&directory.files, None::<(File, u64)>);
         while exists(files) {
             let began = Instant::now();
-            if is_full() {
-                _ = abandon(files, &"the disk is full");
-            } else if bad
-                .as_ref()
-                .is_none_or(|(file, at)| file.read_at(&mut vec![0; CHUNK], *at).is_ok())
+            if bad.as_ref().is_none_or(|(file, at)| file.read_at(&mut vec![0; CHUNK], *at).is_ok())
             {
                 match find_bad_chunk(files) {
                     Ok(None) if exists(files) => {

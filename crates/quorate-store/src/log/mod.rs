@@ -50,7 +50,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use quorate_protocol::storage::{Commit, Damaged, Storage};
 
 use self::appender::Appender;
-pub use self::recovery::zeros_may_hide_records;
+pub use self::recovery::cost_of_zeros;
 pub use self::state::State;
 use crate::background::{Background, Stopped};
 use crate::directory::Directory;
@@ -118,8 +118,7 @@ pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<St
     let _rereader = unreadable::spawn_rereader(state.clone())?;
     let (reclaimer, dropper) = (reclaim::spawn(log.clone())?, dropper::spawn(log.clone())?);
     let _presence = presence::spawn(log.clone())?;
-    let watched = state.clone();
-    let watch = || undo::spawn_watcher(directory.clone(), move || watched.space().is_full);
+    let watch = || undo::spawn_watcher(directory.clone());
     let _undo_watcher = undo::exists(&directory.files).then(watch).transpose()?;
     Ok((state, Writer { reclaimer, dropper, _scrubber, _rereader, _presence, _undo_watcher, log }))
 }
@@ -128,6 +127,10 @@ impl Writer {
     pub fn close(self) -> io::Result<()> {
         drop((self.reclaimer, self.dropper));
         self.log.take_turn(|appender| appender.close())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.log.state.space().is_full
     }
 
     /// Makes `commit` durable, calls `on_durable`, and then shows it to readers.

@@ -27,6 +27,7 @@ use super::summary::{Entry, Summary, Trailer};
 use super::{log1, room};
 use crate::directory::Directory;
 use crate::name::{DRAFT, Name, spares};
+use crate::rescue::Cost;
 use crate::undo;
 
 /// Each loading thread holds one segment's summary in three forms, of up to 16 MB each, or rarely its frames.
@@ -128,13 +129,13 @@ pub fn recover(directory: &Arc<Directory>, memory: usize) -> io::Result<(State, 
     Ok((state, retired))
 }
 
-/// Whether a sealed segment's `bytes`, which have zeros at `offset` and maybe later, may have lost
-/// records that an open would not miss.
-pub fn zeros_may_hide_records(name: Name, bytes: &[u8], offset: u64) -> bool {
+/// What a sealed segment may have lost, if its `bytes` have zeros at `offset` and maybe later.
+pub fn cost_of_zeros(name: Name, bytes: &[u8], offset: u64) -> Cost {
     match Trailer::at_end_of(bytes, name) {
-        Some(trailer) => offset < trailer.length,
+        Some(trailer) if trailer.length <= offset => Cost::Summary,
         // The open then scans the frames, and notices any that is lost as a whole.
-        None => frame::scan(name, bytes, 0).has_bad_part,
+        None if !frame::scan(name, bytes, 0).has_bad_part => Cost::Evident,
+        _ => Cost::Hidden,
     }
 }
 

@@ -25,13 +25,18 @@ pub fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
         return test(&dir);
     }
     let dir = tempfile::tempdir().unwrap();
-    let mut command = Command::new("unshare");
-    let script = r#"mount -t tmpfs -o "$1" tmpfs "$2" && shift 2 && exec "$@""#;
-    command.args(["-Urm", "sh", "-c", script, "sh", size]).arg(dir.path());
-    command.arg(std::env::current_exe().unwrap());
-    let output = as_child(&mut command, dir.path()).output().unwrap();
+    let output = as_child(&mut with_a_disk(size, dir.path()), dir.path()).output().unwrap();
     let has_passed = String::from_utf8_lossy(&output.stdout).contains("1 passed");
     assert!(has_passed, "under `unshare -Urm`: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Runs the tests' program with a file system of this size on `dir`.
+pub fn with_a_disk(size: &str, dir: &Path) -> Command {
+    let mut command = Command::new("unshare");
+    let script = r#"mount -t tmpfs -o "$1" tmpfs "$2" && shift 2 && exec "$@""#;
+    command.args(["-Urm", "sh", "-c", script, "sh", size]).arg(dir);
+    command.arg(std::env::current_exe().unwrap());
+    command
 }
 
 #[test]
