@@ -16,7 +16,7 @@ The host took 35% to 52% of the cores' time in every run here, and equal runs di
 
 A [quiet process](memory-bounds.md) purges its heap and turns huge pages off. The benchmark's gateways are idle for nearly ten seconds, so they either built their heaps of small pages, or had them split just as the load began. The other suspect, the new work in `Connection`, was under 0.5% of the profile.
 
-Now huge pages go off only once purges have given something back, and no period ends as quiet while a load is running. After the same idle start a gateway then had 82 MiB of huge pages in place of 26, and 747 page faults in place of 7,269. A get took 11.8 µs in place of 13.3, in one pair of builds without LTO. No test covers this, since it depends on the kernel's settings and on time.
+Now huge pages go off only once purges have given something back, and no period ends as quiet while a load is running. After the same idle start a gateway then had 82 MiB of huge pages in place of 26, and 747 page faults in place of 7,269. A get took 11.8 µs in place of 13.3, in one pair of builds without LTO. The two tests of `heap/rest.rs` cover both rules on a virtual clock. None covers the kernel's part.
 
 A process that has grown and then rested still begins its next load on small pages, until the kernel has joined them again.
 

@@ -32,5 +32,7 @@ I had expected the lower limit to suffice. But the first burst is sent before an
 **The cost.** After a refusal, the limit needs up to 250 MiB of writes to be full again. Clients that are never refused behave as before.
 
 **What is left.** Clients of 0.5.0 still fail such writes on small servers of this release. With all hundred callers on one gateway, whose queue was then nearly a second long, 17 to 59 of about 650 writes were refused as overload, and were not applied. None was with 1 GiB.
+Later, on cores that lost a third of their time, it was 13, 22 and 29 of about 620, against 4 and 0 with 16 GiB, at the same rate of writes. By reading, the refusals are the client's own: a batch that waits for room raises the usual time of a batch, and a queued write that has less than two and a half of those left is not begun.
+Leaving such batches out would turn some refusals into unknown outcomes, so it was not tried. `tests/known-issues/by-hand/small_servers_get_large_sets_refused.py` shows it.
 
 **Its kind elsewhere.** Refused reads and prepares are sent again at their first hedge, and their members' budgets last only a turn. They were left alone.

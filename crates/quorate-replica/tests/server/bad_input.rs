@@ -102,6 +102,18 @@ fn the_largest_budgets_and_a_full_index_fit_a_small_memory() {
     }
 }
 
+/// It keeps every credential in memory, and each open write with at least its rank and state.
+#[test]
+#[should_panic(expected = "may take")]
+fn known_issue_credentials_and_open_writes_do_not_fit_a_small_memory() {
+    let memory_bytes = 512 << 20;
+    let it = quorate_member::Tuning::from(Tuning { memory_bytes, ..Tuning::default() });
+    let open_writes =
+        2 * it.passes.acceptor.open_writes * size_of::<quorate_member::acceptor::Top>();
+    let bytes = it.limits.fact_bytes + open_writes as u64;
+    assert!(bytes <= memory_bytes, "they may take {} MiB", bytes >> 20);
+}
+
 #[test]
 fn strangers_and_malformed_frames_harm_nothing() {
     let cluster = Cluster::voting();

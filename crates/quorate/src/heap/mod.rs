@@ -4,6 +4,7 @@
 //! the same pages in again. So it keeps them, until it is quiet or nears its limit. See journal/allocator.md.
 
 mod cache;
+mod rest;
 
 use std::ffi::c_long;
 use std::fs::File;
@@ -20,6 +21,7 @@ use rustix::thread::disable_transparent_huge_pages;
 use rustix::time::{ClockId, clock_gettime};
 
 pub use cache::Allocator;
+use rest::{HUGE_PAGE_BYTES, Rest, Times};
 
 /// The numbers of mimalloc 3's options `purge_delay`, in milliseconds, `allow_thp`, and `minimal_purge_size`, in KiB.
 const PURGE_DELAY: mi_option_t = 15;
@@ -27,11 +29,8 @@ const ALLOW_THP: mi_option_t = 43;
 const MINIMAL_PURGE_SIZE: mi_option_t = 44;
 /// A busy process gives back what is free this often.
 const BUSY_PERIOD: Duration = Duration::from_secs(60);
-const HUGE_PAGE_KIB: c_long = 2048;
+const HUGE_PAGE_KIB: c_long = (HUGE_PAGE_BYTES >> 10) as c_long;
 const SLICE_KIB: c_long = 64;
-/// A process is quiet if it has used no more than [`QUIET_CPU`] in this time. Page faults then cost it little.
-const QUIET_PERIOD: Duration = Duration::from_secs(10);
-const QUIET_CPU: Duration = Duration::from_millis(2500);
 /// Resident memory is looked at before it can have reached the mark at this rate, in bytes a second.
 const FASTEST_GROWTH: f64 = 4e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
@@ -70,38 +69,28 @@ fn keep() {
     let statm = File::open("/proc/self/statm").ok();
     // SAFETY: It only reads an option.
     let has_huge_pages = unsafe { mi_option_get(ALLOW_THP) } != 0;
-    let mut look = (Instant::now(), cpu_time());
-    let (mut period, mut tidied) = (look, look.0);
+    let began = Instant::now();
+    let times = || Times { elapsed: began.elapsed(), cpu: cpu_time() };
+    let (mut rest, mut tidied) = (Rest::new(times()), began);
     // A process inherits the kernel's setting for huge pages, so the first round always sets that.
-    let (mut is_quiet, mut was_frugal, mut given_back) = (false, None, 0);
+    let mut was_frugal = None;
     let read_resident = || statm.as_ref().and_then(resident_bytes).unwrap_or(0);
     loop {
         let resident = read_resident();
         quorate_gateway::report_resident(resident);
         let room = MARK.load(Relaxed).saturating_sub(resident);
-        let (then, before) = std::mem::replace(&mut look, (Instant::now(), cpu_time()));
-        let is_calm = (look.1 - before).div_duration_f64(look.0 - then)
-            <= QUIET_CPU.div_duration_f64(QUIET_PERIOD);
-        // A load that has begun late in a period would have its pages split by the purge, so the period goes on.
-        let used = look.1 - period.1;
-        let has_ended = look.0 - period.0 >= QUIET_PERIOD && (is_calm || used > QUIET_CPU);
-        is_quiet = (is_quiet || has_ended) && used <= QUIET_CPU;
-        if has_ended {
-            period = look;
-        }
-        // The kernel would otherwise fill the holes of a purge, to make huge pages of them again. A process that has
-        // yet to grow has none, and would build its heap of small pages once its load comes.
-        let is_frugal = is_quiet && given_back > HUGE_PAGE_KIB as u64 * 1024 || room == 0;
+        let has_rested = rest.look(times());
+        let is_frugal = rest.shuns_huge_pages() || room == 0;
         if has_huge_pages && was_frugal.replace(is_frugal) != Some(is_frugal) {
             _ = disable_transparent_huge_pages(is_frugal);
         }
-        if room == 0 || (is_quiet && has_ended) {
+        if room == 0 || has_rested {
             if tidied.elapsed() >= TIDY_PERIOD {
                 tidied = Instant::now();
                 cache::ask_threads_to_tidy();
             }
             purge();
-            given_back += resident.saturating_sub(read_resident());
+            rest.given_back += resident.saturating_sub(read_resident());
         }
         let pause = Duration::from_secs_f64(room as f64 / FASTEST_GROWTH);
         thread::park_timeout(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
