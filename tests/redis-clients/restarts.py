@@ -11,7 +11,7 @@ import tempfile
 import threading
 import time
 import unittest
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -250,7 +250,9 @@ class Restarts(unittest.TestCase):
             with (
                 self.subTest(library),
                 subprocess.Popen([*command, program], stdin=pipe, stdout=pipe) as callers,
+                ExitStack() as cleanup,
             ):
+                cleanup.callback(callers.kill)
                 for _ in range(5):
                     self.wait_for_calls(library, callers)
                     restart()
@@ -259,7 +261,8 @@ class Restarts(unittest.TestCase):
                 self.assertEqual((callers.returncode, answered), (0, self.counted(library)))
 
     def counted(self, library: str) -> int:
-        return sum(int(it or 0) for it in self.other.mget(f"{library}{n}" for n in range(8)))
+        """A read of all the busy keys at once would lock them, and could time out."""
+        return sum(int(self.other.get(f"{library}{n}") or 0) for n in range(8))
 
     def wait_for_calls(self, library: str, callers: subprocess.Popen[bytes]) -> None:
         wanted, deadline = self.counted(library) + 50, time.monotonic() + 60
