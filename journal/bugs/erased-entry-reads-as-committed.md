@@ -10,7 +10,7 @@
 
 **The fix.** A record keeps the ballot of the last entry that was added in each of its last eight eras. An attempt that those don't reach counts as aborted, and `resolve` says that it is unknown. That costs each record about 50 B, and at most about 200.
 
-**What is left.** An entry that is added before `cluster restore` has begun its era hides the erased ones. After entries in eight later eras, a key that is still locked [gives an error](status-record-is-never-mended.md).
+**What is left.** An entry that is added before `cluster restore` has begun its era hides the erased ones. After entries in eight eras [that follow a restore](revocations-make-restored-locks-unreadable.md), a key that is still locked [gives an error](status-record-is-never-mended.md).
 A transaction that had committed and was partly tidied is still left in halves, as the manual says.
 
 **The tests** are `a_transaction_whose_entry_a_restore_has_erased_takes_no_effect` and `an_entry_that_was_never_added_reads_as_aborted_for_eight_eras`.

@@ -43,7 +43,7 @@ impl Rotator {
         let now = self.deliver()?.time(self.admin.map()).min(Now::read().wall);
         let expired = Vec::from_iter(grants.iter().filter(|it| it.has_expired(now)));
         let keys = worth_listing(self.charter(), &expired)?;
-        // A restored copy can follow only a few eras, so a command that runs on a schedule must not begin idle ones.
+        // An era pauses the namespace's writes, so a command that runs on a schedule must not begin idle ones.
         if !keys.is_empty() || !self.exchange_revocations(&[], &[])?.is_empty() {
             self.revoke(&keys)?;
         }

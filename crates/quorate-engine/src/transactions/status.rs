@@ -95,7 +95,7 @@ pub struct Status {
     /// For each recent era in which an entry was added, the ballot of the last. An attempt that these
     /// don't reach had its entry *erased*, by a restore or a salvage.
     added: Vec<Ballot>,
-    /// `added` says nothing of attempts up to this ballot.
+    /// The last ballot that `added` has dropped. That says nothing of attempts up to here.
     forgotten: Ballot,
     /// The origin of its last corrupted write, which took the entries before it along. It is stored after the
     /// rest, if there is one.
@@ -177,9 +177,13 @@ impl Status {
 
     /// Whether it can't tell if the attempt's entry was removed in due course. An intent that such an attempt
     /// has left may stand for either version.
+    ///
+    /// Only a recovery erases entries. So a record that had an entry at `forgotten` also had every earlier one whose
+    /// ballot names the same recovery, however many revocations and rotations lie between.
     pub fn is_lost(&self, serial: Serial) -> bool {
-        let is_untracked = self.is_spoiled(serial) || serial.ballot.era < self.forgotten.era;
-        is_untracked && self.entry(serial).is_none()
+        let may_be_erased = serial.ballot.era < self.forgotten.era
+            && serial.ballot.recovery() != self.forgotten.recovery();
+        (self.is_spoiled(serial) || may_be_erased) && self.entry(serial).is_none()
     }
 
     /// An attempt's state. `None` means that it is *gone*: it has committed, has been rolled back on every key,

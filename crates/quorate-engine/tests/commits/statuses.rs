@@ -1,5 +1,7 @@
 //! Status records, and copies of them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use quorate_engine::envelope::Space;
 use quorate_engine::transactions::status::State::{Aborted, Committed, Open};
@@ -7,6 +9,8 @@ use quorate_engine::transactions::status::{Entry, Full, LIMIT_AHEAD, Serial, Sta
 use quorate_protocol::crypto::encode;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::record::MAX_VALUE;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 
 use crate::samples::*;
 
@@ -47,14 +51,66 @@ fn an_entry_that_was_never_added_reads_as_aborted_for_eight_eras() {
         status.remove(serial);
         [1, 2].map(|counter| status.state(Serial { ballot: Ballot::at(Era(1), counter), place: 0 }))
     };
-    for era in 1..=9 {
-        assert_eq!(commit(Ballot::at(Era(era), 1)), [Some(Committed), Some(Aborted)]);
+    assert_eq!(commit(Ballot::at(Era(1), 1)), [Some(Committed), Some(Aborted)]);
+    // A restore begins the second era, and has erased the attempt at counter 2.
+    let restored = |era| Ballot::at(Era(era), 1).after(Era(2));
+    for era in 3..=10 {
+        assert_eq!(commit(restored(era)), [Some(Committed), Some(Aborted)]);
     }
-    assert_eq!(commit(Ballot::at(Era(10), 1)), [None; 2]);
+    assert_eq!(commit(restored(11)), [None; 2]);
     for counter in [1, 2] {
         let serial = Serial { ballot: Ballot::at(Era(1), counter), place: 0 };
         assert!(status.is_lost(serial) && !status.is_spoiled(serial));
     }
+}
+
+/// Runs one record through random transactions, revocations, copies and restores, and keeps the truth beside it.
+#[test]
+fn only_a_restore_between_an_attempt_and_the_forgotten_eras_loses_track_of_it() {
+    let (mut lost, mut kept_for_long) = (0, 0);
+    for seed in 0..500 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut era, mut recovery) = (1, Era(0));
+        // A history is the record, and the attempts that it has committed.
+        let mut history = (Status::default(), Vec::new());
+        let (mut copies, mut attempts) = (vec![history.clone()], Vec::new());
+        for counter in 1..120 {
+            match rng.random_range(0..40) {
+                0 => {
+                    (recovery, era) = (Era(era + 1), era + 2);
+                    history = copies[rng.random_range(0..copies.len())].clone();
+                }
+                1..4 => copies.push(history.clone()),
+                4..20 => era += 1,
+                _ => {
+                    let ballot = Ballot::at(Era(era), counter).after(recovery);
+                    let serial = history.0.open(ballot, (0, 0), vec![]).unwrap().serial;
+                    history.0.commit(serial);
+                    history.0.remove(serial);
+                    history.1.push(serial);
+                    attempts.push(serial);
+                }
+            }
+            let (status, committed) = &history;
+            let eras = BTreeSet::from_iter(committed.iter().map(|it| it.ballot.era));
+            for &attempt in &attempts {
+                let later = eras.iter().filter(|it| **it > attempt.ballot.era);
+                if status.is_lost(attempt) {
+                    let after_restore = committed
+                        .iter()
+                        .filter(|it| it.ballot.recovery() > attempt.ballot.recovery())
+                        .map(|it| it.ballot.era);
+                    assert!(BTreeSet::from_iter(after_restore).len() > 8, "seed {seed}");
+                    lost += 1;
+                } else {
+                    let truth = if committed.contains(&attempt) { Committed } else { Aborted };
+                    assert_eq!(status.state(attempt), Some(truth), "seed {seed}");
+                    kept_for_long += usize::from(later.count() > 8);
+                }
+            }
+        }
+    }
+    assert!(lost > 0 && kept_for_long > 0);
 }
 
 #[test]
