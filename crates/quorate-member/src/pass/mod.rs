@@ -285,7 +285,8 @@ impl Passes {
     /// Takes in a restore of its group, whose certificate is on disk or in the next commit.
     pub fn restore(&mut self, namespace: &Namespace, era: Era, floor: Ballot) {
         if self.namespaces.get_mut(namespace).is_some_and(|pass| pass.restore(era, floor)) {
-            self.start_over();
+            self.follower.restart(&self.view, &mut self.namespaces, namespace);
+            self.feeder.close_all();
         }
     }
 

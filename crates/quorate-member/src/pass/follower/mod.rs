@@ -106,6 +106,15 @@ impl Follower {
         self.wake = 0;
     }
 
+    /// Has one pass start over. The others only see their sessions end, which costs nothing if none is open.
+    pub(super) fn restart(&mut self, view: &View, namespaces: &mut Namespaces, which: &Namespace) {
+        for node in Vec::from_iter(self.peers.keys().copied()) {
+            self.close(view, namespaces, node, 0);
+        }
+        self.lookups.retain(|other| other != *which);
+        namespaces.get_mut(which).into_iter().for_each(|pass| pass.start_over(view, &[]));
+    }
+
     pub(super) fn supersede(&mut self, view: &View, namespaces: &mut Namespaces, member: usize) {
         self.close(view, namespaces, view.node_of(member), 0);
         self.lookups.supersede(member);

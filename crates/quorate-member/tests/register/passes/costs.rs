@@ -3,6 +3,7 @@
 use quorate_member::acceptor::CheckedBatch;
 use quorate_member::pass::{Settings, Stored};
 use quorate_protocol::crypto::encode;
+use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap, acceptance};
@@ -132,10 +133,8 @@ fn steady_writes_cost_bytes_for_each_batch() {
     assert!((busy - idle) / keys <= 12 && group.member(0).acceptor().open_writes() == 0);
 }
 
-/// They are more than one page can report, and each member opens them at its own time.
-#[test]
-fn many_namespaces_share_the_sessions() {
-    let count: u64 = std::env::var("QUORATE_NAMESPACES").map_or(600, |it| it.parse().unwrap());
+/// Each member opens them at its own time.
+fn with_namespaces(count: u64) -> (Group, Vec<Namespace>) {
     let names = Vec::from_iter((0..count).map(|number| Namespace(number.to_be_bytes())));
     let mut group = Group::new(2, 1, &[], 1, Settings::default());
     for node in 0..4 {
@@ -150,6 +149,27 @@ fn many_namespaces_share_the_sessions() {
         }
         group.run_for(SECOND);
     }
+    (group, names)
+}
+
+/// Starting a pass over allocates, so allocations stand for time here.
+#[test]
+fn a_restore_of_every_namespace_costs_each_the_same() {
+    let each = |count| {
+        let (mut group, names) = with_namespaces(count);
+        let passes = &mut group.member_mut(0).passes;
+        let restore = || names.iter().for_each(|it| passes.restore(it, Era(2), Ballot::ZERO));
+        allocation_counter::measure(restore).count_total / count
+    };
+    let (few, many) = (each(20), each(200));
+    assert!(many < 2 * few, "{many} allocations each, against {few}");
+}
+
+/// They are more than one page can report.
+#[test]
+fn many_namespaces_share_the_sessions() {
+    let count: u64 = std::env::var("QUORATE_NAMESPACES").map_or(600, |it| it.parse().unwrap());
+    let (mut group, names) = with_namespaces(count);
     group.cut_off(0);
     let now = group.now;
     for &namespace in &names {
