@@ -73,6 +73,7 @@ pub(crate) fn spawn(
     let driver = move || Driver {
         executor: {
             let mut executor = Executor::new(setup);
+            executor.know_lists(quorate_commands::List::is_refill);
             executor.fit_to(&machine.map().layout, max_in_flight);
             executor
         },

@@ -307,6 +307,18 @@ impl List {
         }
     }
 
+    /// Whether the stored list `new` may be the head `old` after [pops](Self::pop). It then has fewer elements, and has
+    /// gained at most a page at each end.
+    pub fn is_refill(old: &Bytes, new: &Bytes) -> bool {
+        /// What an inline part takes beside its elements.
+        const FRAME: usize = 64;
+        let open = |stored: &Bytes| Self::open(stored.clone());
+        new.len() <= old.len() + 2 * (PAGE + FRAME)
+            && open(old)
+                .zip(open(new))
+                .is_some_and(|(old, new)| old.slot.is_some() && new.len() < old.len())
+    }
+
     /// Removes its first elements, up to about `bytes` of pages, and gives them as a list that shares those pages.
     pub fn split_front(&mut self, bytes: usize) -> Option<Self> {
         let end = Piece::up_to(bytes, self.pieces(0..self.len())).last()?.positions().end;

@@ -29,6 +29,7 @@ use super::write::Writer;
 use crate::client::{Cause, Decision, Host, Operation, Output, Success, Token, Turn};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
+use crate::transactions::writes::IsRefill;
 use quorate_protocol::formats::write::Link;
 use quorate_protocol::map::{GroupId, Layout};
 use quorate_protocol::prefetch::{AHEAD, prefetch};
@@ -298,6 +299,7 @@ pub struct Executor {
 struct Shared {
     namer: Namer,
     may_write: bool,
+    is_refill: Cell<IsRefill>,
     now: Cell<Now>,
     rng: RefCell<ChaCha12Rng>,
     transactions: RefCell<Transactions>,
@@ -324,6 +326,7 @@ impl Executor {
         let shared = Rc::new(Shared {
             namer,
             may_write,
+            is_refill: Cell::new(|_, _| false),
             now,
             transactions: RefCell::new(Transactions::new(rng.next_u64(), patience)),
             rng: RefCell::new(rng),
@@ -344,6 +347,11 @@ impl Executor {
             waiters: SerialTable::default(),
             calls_made: 0,
         }
+    }
+
+    /// Lets pops go on in a full namespace. Until then, a list grows whenever its record does.
+    pub fn know_lists(&mut self, is_refill: IsRefill) {
+        self.handle.shared.is_refill.set(is_refill);
     }
 
     /// Fits the tasks' window to their client. Later maps are taken from the client's outputs.
@@ -741,6 +749,10 @@ impl Handle {
 
     pub(super) fn is_congested(&self, id: &Id, more: usize) -> bool {
         self.shared.calls.borrow().is_congested(id, more)
+    }
+
+    pub(super) fn is_refill(&self) -> IsRefill {
+        self.shared.is_refill.get()
     }
 
     pub(super) fn may_write(&self) -> bool {

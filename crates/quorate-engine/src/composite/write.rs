@@ -44,6 +44,7 @@ struct State {
     id: Id,
     update: Update,
     timing: Timing,
+    is_refill: writes::IsRefill,
     lock: Option<Box<Lock>>,
     progress: Progress,
     bytes_read: usize,
@@ -111,7 +112,8 @@ impl Decide for Writer {
 impl Writer {
     pub(super) fn new(handle: &Handle, id: Id, update: Update, timing: Timing) -> Rc<Self> {
         let (progress, (lock, bytes_read, consent)) = (Progress::Again(0), Default::default());
-        let state = State { id, update, timing, lock, progress, bytes_read, consent };
+        let is_refill = handle.is_refill();
+        let state = State { id, update, timing, is_refill, lock, progress, bytes_read, consent };
         Rc::new(Self { handle: handle.clone(), state: state.into() })
     }
 
@@ -337,7 +339,8 @@ impl State {
 
     fn write(&self, turn: &Turn, (old, new): (&Version, Version), purpose: Purpose) -> Decision {
         let (name, ballot) = (&self.update.name[..], turn.parent.ballot);
-        let adds_nothing = new.content.is_none() || turn.is_full && !writes::grows(name, old, &new);
+        let adds_nothing = new.content.is_none()
+            || turn.is_full && !writes::grows(name, old, &new, self.is_refill);
         let plaintext = Plaintext { space: Space::User, name, body: Body::Plain(new) };
         let (goal, wall) = (self.update.mode.goal(), self.timing.began.wall);
         let replacement = writes::replacement(&plaintext, ballot, goal, purpose, wall);

@@ -1,10 +1,12 @@
 //! How an update, a put or an attempt passes an intent and a deadline on a key that it has prepared.
 
+use bytes::Bytes;
+
 use super::plaintext::Plaintext;
 use super::status::State;
 use super::version::{Body, Change, Intent, Stamp, Version};
 use crate::client::Replacement;
-use crate::envelope::Space;
+use crate::envelope::{Kind, Space};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::write::Flags;
@@ -67,15 +69,23 @@ pub fn replacement(
     }
 }
 
+/// Whether a list's second stored form is its first after pops, which have moved the next elements of a page into its
+/// head. Only `quorate-commands` can read those forms.
+pub type IsRefill = fn(&Bytes, &Bytes) -> bool;
+
 /// Whether a new version takes more room than the old. Stamps and annotations don't count, or a full
 /// namespace could refuse a value of the same size. They have limits, so the overdraft bears them.
-pub fn grows(name: &[u8], old: &Version, new: &Version) -> bool {
+///
+/// It also bears a refill, whose page is then freed. Otherwise nobody could empty the queue that has filled a namespace.
+pub fn grows(name: &[u8], old: &Version, new: &Version, is_refill: IsRefill) -> bool {
     let length = |version: &Version| {
         let (stamp, content) = (Stamp::Written(Ballot::ZERO), version.content.clone());
         let body = Body::Plain(Version { stamp, content, ..Version::missing(Horizon::default()) });
         Plaintext { space: Space::User, name, body }.encode(Ballot::ZERO).len()
     };
+    let list = |it: &Version| it.content.clone().filter(|it| it.kind == Kind::List);
     length(new) > length(old)
+        && !list(old).zip(list(new)).is_some_and(|(old, new)| is_refill(&old.bytes, &new.bytes))
 }
 
 /// What an update does with its parent.

@@ -63,6 +63,39 @@ fn lists_can_be_trimmed_and_their_pages_are_freed() {
 }
 
 #[test]
+fn pops_empty_long_lists_although_they_move_pages_into_their_heads() {
+    let dev = Dev::start("");
+    let client = open(&dev, "cluster/client/client.toml");
+    let elements = Vec::from_iter((0..150).map(|number| format!("{number:060}").into_bytes()));
+    for name in ["library", "gateway", "script"] {
+        client.execute(List::new(name).push_back(&elements)).wait().unwrap();
+    }
+    client.put("other", "v").wait().unwrap();
+    let listed = dev.run("namespace usage --json").json();
+    let namespace = listed["namespaces"][0]["namespace"].as_str().unwrap();
+    dev.run(&format!("namespace quota {namespace} 100B")).ok();
+    eventually("both know that it is full", || {
+        let new = || rand::random::<u64>().to_string();
+        client.put(new(), "v").wait().is_err_and(|it| it.kind() == ErrorKind::NoRoom)
+            && ask_gateway(&dev, &format!("SET {} v", new())).contains("quota")
+    });
+
+    let push = client.execute(List::new("library").push_back([vec![1; 900]])).wait();
+    assert_eq!(push.unwrap_err().kind(), ErrorKind::NoRoom);
+    // Its second key makes it a transaction.
+    let script = "\"redis.call('SET', KEYS[2], 'w') return tonumber(redis.call('RPOP', KEYS[1]))\"";
+    for (number, element) in elements.iter().enumerate() {
+        let popped = client.execute(List::new("library").pop_front()).wait();
+        assert_eq!(popped.unwrap().as_ref(), Some(element));
+        let pop = ["LPOP", "RPOP"][number % 2];
+        assert_eq!(ask_gateway(&dev, &format!("{pop} gateway")), "$60");
+        let reply = ask_gateway(&dev, &format!("EVAL {script} 2 script other"));
+        assert_eq!(reply, format!(":{}", elements.len() - 1 - number));
+    }
+    assert_eq!(ask_gateway(&dev, "EXISTS library gateway script"), ":0");
+}
+
+#[test]
 fn deletes_of_many_absent_keys_leave_no_records() {
     let dev = Dev::start("");
     dev.run(&format!("put present {}", "x".repeat(5000))).ok();

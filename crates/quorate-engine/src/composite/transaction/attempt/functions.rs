@@ -50,10 +50,10 @@ fn growth(shown: &[Shown], changes: &[Option<Change>]) -> Result<usize, Reason> 
 }
 
 /// Whether a change gives a key its first value, or takes it into a larger size class.
-fn grows(name: &[u8], old: &Version, new: &Change) -> bool {
+fn grows(name: &[u8], old: &Version, new: &Change, is_refill: writes::IsRefill) -> bool {
     let new = old.changed(Ballot::ZERO, new.clone());
     new.content.is_some()
-        && (matches!(old.stamp, Stamp::Missing(_)) || writes::grows(name, old, &new))
+        && (matches!(old.stamp, Stamp::Missing(_)) || writes::grows(name, old, &new, is_refill))
 }
 
 impl Key {
@@ -157,7 +157,12 @@ impl Owner {
         );
         for (claim, change) in &changes {
             if let Some(error) = self.shortage(&claim.id)
-                && grows(&claim.name, &self.keys()[&claim.id].found().version, change)
+                && grows(
+                    &claim.name,
+                    &self.keys()[&claim.id].found().version,
+                    change,
+                    self.handle.is_refill(),
+                )
             {
                 return Err(Err(error.clone()));
             }
