@@ -278,7 +278,8 @@ impl Pager {
         }
         let has_slack = keys < MAX_TRANSACTION_KEYS / 2
             && Now::read().steady < self.0.slack_until.load(Relaxed);
-        let finished = lock(plan).finish((client, pages), (changed, has_slack), records);
+        let room = MAX_TRANSACTION_KEYS.saturating_sub(keys);
+        let finished = lock(plan).finish((client, pages), (changed, has_slack, room), records);
         *lock(refusal) = finished.clone().err();
         finished == Ok(true)
     }

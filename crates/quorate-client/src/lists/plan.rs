@@ -125,10 +125,11 @@ impl Plan {
     }
 
     /// Finishes a run, or returns false if it is put off. Unless the call `has_slack`, it spills only if it must.
+    /// Its transaction has `room` for so many more keys.
     pub(super) fn finish(
         &mut self,
         (client, pages): (&Client, &Pages),
-        (changed, has_slack): (&mut [Changed], bool),
+        (changed, has_slack, room): (&mut [Changed], bool, usize),
         records: &mut Records,
     ) -> Result<bool, Reason> {
         self.wait = None;
@@ -144,6 +145,7 @@ impl Plan {
         }
         let (is_urgent, mut is_finished) = (bytes > URGENT, true);
         let mut spilled: usize = self.intentions.values().map(|it| it.bytes).sum();
+        let mut planned: usize = self.intentions.values().map(Intention::keys).sum();
         for key in changed {
             let is_new_owner =
                 slot_of(key).is_some_and(|slot| Some(slot) != key.old_slot || key.shares_slot);
@@ -154,9 +156,10 @@ impl Plan {
             let is_backlog = key.old_slot.is_none()
                 && key.old_bytes > List::SHORT
                 && content.bytes.len() <= URGENT.min(key.old_bytes + List::SHORT);
-            if is_backlog
+            // Lists that grow together are due together, and those that are left spill in the next calls.
+            let is_surplus = planned >= room / 2 && content.bytes.len() <= URGENT;
+            if (is_backlog && spilled >= CATCH_UP || is_surplus)
                 && !is_new_owner
-                && spilled >= CATCH_UP
                 && !self.intentions.contains_key(key.name)
             {
                 continue;
@@ -202,6 +205,7 @@ impl Plan {
                 intention.tries = TRIES;
             }
             spilled -= intention.bytes;
+            planned -= intention.keys();
             match intention.carry_out(
                 (key.name, list),
                 (is_new_owner, is_urgent),
@@ -213,6 +217,7 @@ impl Plan {
             }
             // Each list is spilled on the client's thread, so no more are once the limit has been passed.
             spilled += intention.bytes;
+            planned += intention.keys();
             if spilled > MAX_SPILLED {
                 let limit = MAX_SPILLED >> 20;
                 let cause = format!("a transaction may rewrite {limit} MiB of lists");
@@ -224,6 +229,11 @@ impl Plan {
 }
 
 impl Intention {
+    /// How many hidden keys it adds to its transaction, once it has pages.
+    fn keys(&self) -> usize {
+        self.pages.len() + usize::from(!self.pages.is_empty())
+    }
+
     /// The list as it is to be saved, or `None` if the run is put off.
     fn carry_out(
         &mut self,
@@ -319,8 +329,11 @@ mod tests {
             content,
         }));
         let mut plan = Plan::default();
-        let ended =
-            plan.finish((&client, &Pages::new(0)), (&mut changed, true), &mut Records::new());
+        let ended = plan.finish(
+            (&client, &Pages::new(0)),
+            (&mut changed, true, usize::MAX),
+            &mut Records::new(),
+        );
         assert!(matches!(ended, Err(Reason::Refused(_))));
         assert!(plan.intentions.len() <= MAX_SPILLED / 850_000 + 1, "{}", plan.intentions.len());
     }

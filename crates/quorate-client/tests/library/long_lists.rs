@@ -340,6 +340,20 @@ fn one_transaction_makes_more_lists_long_than_there_are_slots() {
     assert!((0..300).all(|key| whole(client, &key.to_string()) == lines(0..90)));
 }
 
+/// Each spill adds an anchor and a page, so these would pass the limit on keys together.
+#[test]
+fn one_transaction_writes_thousands_of_lists_that_are_all_due_to_spill() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client().with_timeout(Duration::from_secs(120));
+    let key = |it: usize| Declared { name: it.to_string().into(), may_write: true, required: None };
+    for count in [6, 9, 12] {
+        let list = Data::List(vec![vec![1; 200]; count]).encode().ok();
+        let fill = move |contents: &mut [_]| contents.fill(list.clone());
+        client.transact_declared((0..3000).map(key).collect(), fill).wait().unwrap();
+    }
+    assert!(["0", "2999"].iter().all(|key| whole(client, key) == vec![vec![1; 200]; 12]));
+}
+
 #[test]
 fn a_read_of_a_long_list_does_not_wait_to_be_polled() {
     let cluster = TestCluster::start(1);

@@ -187,13 +187,17 @@ impl<F: FnMut(PageId) -> bool> Spill<'_, F> {
             page.splice(0..0, site.inline.range(offsets).map(|it| it.name)).ok()?;
             page.encode().filter(|stored| stored.len() <= MAX_VALUE)
         };
-        let halves = std::iter::successors(site.per_page(parts), |it| (*it > 1).then_some(it / 2));
+        let wanted = site.per_page(parts)?;
+        let halves = std::iter::successors(Some(wanted), |it| (*it > 1).then_some(it / 2));
         let (per_page, sample) = { halves }.find_map(|it| Some((it, page(0, it)?)))?;
         let next = self.next_page(site, per_page as i64).filter(|it| it.1.date(&sample).is_some());
         let new = PageId { slot: self.slot, series: self.anchor.new_series(self.seed), number: 0 };
         let (first, edition) = next.unwrap_or((new, self.now));
         let (mut id, mut taken, mut bytes) = (first, 0, 0);
+        // A run that a few large elements have given far too small pages ends behind those.
+        let is_past_large = |taken| 4 * per_page < wanted && page(taken, wanted).is_some();
         while site.has_page(taken, per_page)
+            && !is_past_large(taken)
             && let Some(stored) = page(taken, per_page)
             && let Some(stored) = if next.is_some() { edition.date(&stored) } else { Some(stored) }
             && (self.may_write)(id)

@@ -335,6 +335,20 @@ fn elements_of_very_different_sizes_make_few_runs() {
 }
 
 #[test]
+fn two_large_elements_leave_the_small_ones_beside_them_their_usual_pages() {
+    let large = "x".repeat(530_000);
+    for push in ["RPUSH", "LPUSH"] {
+        let mut store = Store::default();
+        store.say(&format!("{push} 0 {}", ["first"; 1000].join(" ")));
+        store
+            .say(&format!("{push} 0 {large} {large} {}", ["twenty-bytes-of-text"; 9000].join(" ")));
+        assert!(store.pages.len() < 500, "{} pages", store.pages.len());
+        let Reply::Array(all) = store.say("LRANGE 0 0 -1") else { panic!("it is damaged") };
+        assert_eq!(all.len(), 10_002);
+    }
+}
+
+#[test]
 fn a_lost_page_is_damage_and_changes_nothing() {
     let mut store = Store::default();
     store.push_numbers("rpush", 1000);
