@@ -123,6 +123,15 @@ const LEFT_OUT: [(&str, &str); 3] = [
     ),
 ];
 
+/// Commands of Redis that the gateway lacks, and that show or copy the key which they name first.
+const LEFT_OUT_READS: &str =
+    "dump sort sort_ro move bitfield bitfield_ro pfcount geopos geosearch xrange xrevrange hgetex";
+
+/// The key that a command which is not in the table would have read in Redis, if it is known to read one.
+pub(crate) fn key_of_left_out<'a>(name: &[u8], arguments: &'a [Bytes]) -> Option<&'a Bytes> {
+    arguments.first().filter(|_| LEFT_OUT_READS.split(' ').any(|known| is(name, known)))
+}
+
 /// Why a command that is not in the table is refused. Callers look for these words, and then fall back.
 pub(crate) fn unknown(name: &[u8]) -> String {
     // Redis also quotes the arguments. They may be values or a password, and errors get logged.
@@ -147,15 +156,14 @@ impl Command {
         }
     }
 
-    /// Whether a key's name is too long, which keeps it from using its other keys.
-    pub(crate) fn has_long_key(&self, arguments: &[Bytes]) -> bool {
+    /// The keys that these `arguments` name, if it uses data.
+    pub(crate) fn keys(&self, arguments: &[Bytes]) -> Vec<Bytes> {
         match self.handler {
-            Handler::Data(spec) => spec
-                .keys_of(arguments)
-                .is_ok_and(|keys| keys.len() > 1 && check_keys(keys.iter()).is_err()),
-            Handler::Script(_) => split_keys(arguments).is_ok_and(|it| check_keys(it.0).is_err()),
-            _ => false,
+            Handler::Data(spec) => spec.keys_of(arguments).map(|keys| keys.to_vec()),
+            Handler::Script(_) => split_keys(arguments).map(|(keys, _)| keys.to_vec()),
+            _ => Ok(Vec::new()),
         }
+        .unwrap_or_default()
     }
 
     pub(crate) fn accepts(&self, words: usize) -> bool {

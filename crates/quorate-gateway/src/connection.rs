@@ -496,8 +496,8 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
     }
 
     fn hold_lost_read(&mut self) {
-        if std::mem::take(&mut self.session.has_lost_read) {
-            self.pipeline.lanes.note_oversized_read();
+        if let Some(lost) = self.session.lost_read.take() {
+            self.pipeline.lanes.note_lost_read(&lost);
         }
     }
 

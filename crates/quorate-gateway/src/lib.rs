@@ -52,6 +52,7 @@ mod library;
 mod limits;
 mod listener;
 mod listing;
+mod lost_read;
 mod metrics;
 mod naps;
 mod order;

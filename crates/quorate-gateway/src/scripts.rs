@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_commands::{check_keys, integer, is};
-use quorate_scripts::{Invocation, Script, Seed};
+use quorate_scripts::{Invocation, Reads, Script, Seed, reads_of};
 
 use self::cache::{Cache, Habits};
 pub(crate) use self::compiler::Compiler;
@@ -138,6 +138,15 @@ impl Scripts {
         let (keys, arguments, seed) = (keys.into(), rest.into(), rand::random());
         let invocation = Invocation { script, keys, arguments, seed };
         Ok(Eval { invocation, habits, is_read_only, permit })
+    }
+
+    /// What the script with this source or digest could read. Every digest is unknown after a restart, so such a one
+    /// must not hold every key.
+    pub(crate) fn reads(&self, form: Form, word: &Bytes) -> Reads {
+        match form.by_digest {
+            true => self.cache.find(word).map_or(Reads::NamedKeys, |(script, _)| script.reads()),
+            false => reads_of(word),
+        }
     }
 
     /// A script that only calls a command with no key, which its user is known to be allowed.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use quorate_commands::{Effect, too_distant};
 
-use crate::action::Action;
+use crate::action::{Action, Reads};
 use crate::blocking::pop::Pop;
 use crate::call::Call;
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Plan, Work, check_keys, is};
@@ -15,6 +15,7 @@ use crate::describe::REDIS_VERSION;
 use crate::guesses::{Guess, Source};
 use crate::library::{Library, UNSUPPORTED};
 use crate::listing::Listings;
+use crate::lost_read::LostRead;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::receipt::Receipt;
@@ -53,8 +54,11 @@ pub(crate) struct Session {
     /// Whether it has a read, and whether a command of it has been refused that Redis would have taken.
     queues_read: bool,
     is_past_limit: bool,
-    /// Whether the last request was a read, or the EXEC of one, that was too large to run.
-    pub(crate) has_lost_read: bool,
+    /// Present if its transaction will fail whole where Redis's might run, with what the commands that it left out
+    /// could have read.
+    unqueued: Option<LostRead>,
+    /// Present if a limit has refused the last request, or a command of its transaction.
+    pub(crate) lost_read: Option<LostRead>,
     /// Whether it names a script that this gateway does not know, so that EXEC must fail too.
     lacks_script: bool,
     /// Whether phpredis may have raised that refusal. Its caller then never sends EXEC, and would take
@@ -97,7 +101,8 @@ impl Session {
             is_spoiled: false,
             queues_read: false,
             is_past_limit: false,
-            has_lost_read: false,
+            unqueued: None,
+            lost_read: None,
             lacks_script: false,
             may_be_stranded: false,
             wants_other_database: false,
@@ -133,6 +138,8 @@ impl Session {
                 return None;
             }
             None => {
+                let key = command::key_of_left_out(name, arguments);
+                self.note_lost(LostRead::new(key.is_some().into(), key));
                 Err(self.refuse(self.library.unsupported(self.protocol, command::unknown(name))))
             }
         };
@@ -180,13 +187,16 @@ impl Session {
         let reads = command::find(name).is_some_and(|index| COMMANDS[index].reads(&[]));
         match self.in_transaction {
             true => (self.is_past_limit, self.queues_read) = (true, self.queues_read || reads),
-            false => self.has_lost_read = reads,
+            false => self.lost_read = reads.then_some(LostRead::ANY_KEY),
         }
     }
 
     /// Notes the name of a command that Redis would have run. Without its WATCH, no transaction may.
     pub(crate) fn note_refused(&mut self, name: &[u8]) {
-        self.is_spoiled |= is(name, "watch");
+        if is(name, "watch") {
+            self.is_spoiled = true;
+            self.unqueued.get_or_insert(LostRead::new(Reads::Nothing, []));
+        }
     }
 
     /// The memory that its unfinished transaction and its blocking pop take.
@@ -233,19 +243,39 @@ impl Session {
         if self.in_transaction && !matches!(name, "exec" | "discard" | "quit" | "reset") {
             let queued = self.queue(command, arguments);
             self.queues_read |= command.reads(arguments);
-            self.is_past_limit |= queued.is_err();
+            if queued.is_err() {
+                self.note_lost(self.reach_of(command, arguments));
+            }
             return Err(queued.map_or_else(|it| self.refuse(it), |()| Reply::status("QUEUED")));
         }
         if let Handler::Data(spec) = command.handler {
             let pop = Pop::of(spec, arguments);
-            self.has_lost_read |= pop.is_err();
+            self.lost_read = pop.is_err().then(|| self.reach_of(command, arguments));
             self.pop = pop.map_err(|error| self.library.past_limit(self.protocol, error))?;
         }
         let work =
             if self.pop.is_some() { Err(Reply::Null) } else { self.work(command, arguments) };
-        self.has_lost_read |=
-            work.is_err() && command.reads(arguments) && command.has_long_key(arguments);
+        if work.is_err() && check_keys(&command.keys(arguments)).is_err() {
+            self.lost_read = Some(self.reach_of(command, arguments));
+        }
         work
+    }
+
+    /// Notes a command that is refused, although Redis may have run it.
+    fn note_lost(&mut self, lost: LostRead) {
+        match self.in_transaction {
+            true => self.unqueued = Some(lost.join(self.unqueued.take()).bounded()),
+            false => self.lost_read = Some(lost),
+        }
+    }
+
+    /// What a command could have read, had it run.
+    fn reach_of(&self, command: &Command, arguments: &[Bytes]) -> LostRead {
+        let reads = match command.handler {
+            Handler::Script(form) => self.scripts.reads(form, &arguments[0]),
+            _ => command.reads(arguments).into(),
+        };
+        LostRead::new(reads, &command.keys(arguments))
     }
 
     /// One try of its blocking pop, whose user may have lost its rights while it waited.
@@ -297,7 +327,7 @@ impl Session {
         let (library, protocol) = (self.library, self.protocol);
         let transact = |it: Transaction| Work::Call(Call::Transact(it.into()));
         let past_limit = |session: &mut Self, error| {
-            session.has_lost_read = command.reads(arguments);
+            session.lost_read = Some(session.reach_of(command, arguments));
             library.past_limit(protocol, error)
         };
         match &command.handler {
@@ -312,7 +342,8 @@ impl Session {
             Handler::Session => self.begin(command.name, arguments).map(Work::Call),
             Handler::Script(form) => {
                 let eval = self.parse_script(*form, arguments);
-                self.has_lost_read = eval.as_ref().is_err_and(is_too_large);
+                let is_lost = eval.as_ref().is_err_and(is_too_large);
+                self.lost_read = is_lost.then(|| self.reach_of(command, arguments));
                 Transaction::of_script(eval?).map(transact).map_err(|it| past_limit(self, it))
             }
             Handler::Scripted => {
@@ -430,6 +461,7 @@ impl Session {
                             return Err(self.library.unsupported(self.protocol, cause));
                         }
                         self.lacks_script = true;
+                        self.note_lost(LostRead::new(Reads::NamedKeys, &command.keys(arguments)));
                         self.transaction.add_reply(reply);
                     }
                     // Redis might have compiled it.
@@ -642,7 +674,12 @@ impl Session {
             return Err(Reply::error("EXEC without MULTI"));
         }
         let is_spoiled = self.is_spoiled || self.transaction.check_size().is_err();
-        self.has_lost_read = self.queues_read && self.is_past_limit;
+        let queued = &self.transaction;
+        self.lost_read = match self.unqueued.take() {
+            _ if self.queues_read && self.is_past_limit => Some(LostRead::ANY_KEY),
+            None if queued.check_size().is_ok() => None,
+            unqueued => Some(LostRead::new(queued.reads(), queued.keys()).join(unqueued)),
+        };
         self.insists = matches!(self.receipt, Receipt::Whole)
             && self.library == Library::RedisPy
             && !self.transaction.has_watch();
@@ -682,7 +719,7 @@ impl Session {
     fn end_transaction(&mut self) -> Transaction {
         (self.in_transaction, self.is_spoiled, self.may_be_stranded) = (false, false, false);
         (self.lacks_script, self.rights_at_multi) = (false, None);
-        (self.queues_read, self.is_past_limit, self.receipt) = Default::default();
+        (self.queues_read, self.is_past_limit, self.unqueued, self.receipt) = Default::default();
         std::mem::take(&mut self.transaction)
     }
 }

@@ -23,7 +23,7 @@ impl From<bool> for Reads {
 
 /// It could read any key, unless each command is named in its call, and each that reads has the form
 /// `redis.call('GET', KEYS[1], ...)`.
-pub(crate) fn reads_of(source: &[u8]) -> Reads {
+pub fn reads_of(source: &[u8]) -> Reads {
     let is_code = |token: &&[u8]| !token[0].is_ascii_whitespace() && !token.starts_with(b"--");
     let tokens = Vec::from_iter(tokens(source).filter(is_code));
     let (mut rest, mut reads, mut may_change_keys) = (&tokens[..], false, false);

@@ -45,9 +45,18 @@ impl Fences {
 
     /// Raises one around every key, for the steps behind this one.
     pub(super) fn raise_all(&mut self, step: StepId) {
-        let (write, from) = self.0.get(&ALL).map_or((step, step + 1), |it| (it.write, it.from));
+        self.raise_from(ALL, step);
+    }
+
+    /// The same around one key.
+    pub(super) fn raise_behind(&mut self, key: &[u8], step: StepId) {
+        self.raise_from(self.0.hasher().hash_one(key), step);
+    }
+
+    fn raise_from(&mut self, hash: u64, step: StepId) {
+        let (write, from) = self.0.get(&hash).map_or((step, step + 1), |it| (it.write, it.from));
         let (write, from) = (write.max(step), from.min(step + 1));
-        self.0.insert(ALL, Fence { write, from, until: StepId::MAX });
+        self.0.insert(hash, Fence { write, from, until: StepId::MAX });
     }
 
     /// Replaces the fences by one around every key, if there are more than `most`.

@@ -8,6 +8,7 @@ use super::Lanes;
 use super::sequence::Sequence;
 use crate::action::Reads;
 use crate::limits::MAX_DEPTH;
+use crate::lost_read::LostRead;
 use crate::outcome::Outcome;
 use crate::steps::StepId;
 use crate::store::Store;
@@ -34,9 +35,16 @@ impl<S: Store> Lanes<S> {
         self.unread.widen_past(MAX_DEPTH);
     }
 
-    /// Holds every key, since the last request was a read that was too large to be taken in.
-    pub(crate) fn note_oversized_read(&mut self) {
-        self.unread.raise_all(self.steps.ids().end.saturating_sub(1));
+    /// The same for the last request, which a limit has refused at once. The steps before it may have yet to run.
+    pub(crate) fn note_lost_read(&mut self, LostRead { reads, keys }: &LostRead) {
+        let id = self.steps.ids().end.saturating_sub(1);
+        match reads {
+            Reads::Nothing => {}
+            Reads::NamedKeys if self.unread.len() + keys.len() <= MAX_DEPTH => {
+                keys.iter().for_each(|key| self.unread.raise_behind(key, id));
+            }
+            _ => self.unread.raise_all(id),
+        }
     }
 
     /// Whether some key can be written only on a new connection.

@@ -156,6 +156,62 @@ async fn a_delete_does_not_follow_a_copy_or_a_script_that_is_too_large_to_run() 
     assert_eq!(wrong, [0; 0]);
 }
 
+#[apply(both_modes)]
+async fn a_delete_does_not_follow_a_read_that_fails_for_what_the_gateway_lacks() {
+    let (unknown, watched) = ("0".repeat(40), [&["WATCH"], &["w"; 20_000][..]].concat());
+    let pipelines: [&[&[&str]]; 5] = [
+        &[&["MULTI"], &["GET", "0"], &["EVALSHA", &unknown, "0"], &["EXEC"]],
+        &[&["MULTI"], &["EVALSHA", &unknown, "1", "0"], &["EXEC"]],
+        &[&["MULTI"], &["GET", "0"], &["PUBLISH", "other", "x"], &["EXEC"]],
+        &[&watched, &["MULTI"], &["GET", "0"], &["EXEC"]],
+        &[&["DUMP", "0"]],
+    ];
+    for (case, commands) in pipelines.into_iter().enumerate() {
+        let gateway = Gateway::new();
+        gateway.fill(1, 1);
+        let mut peer = gateway.connect();
+        let all = [&[&["INCR", "n"][..]], commands, &[&["INCRBY", "other", "7"], &["DEL", "0"]]];
+        peer.send(Vec::from_iter(all.concat().into_iter().map(request)).concat()).await;
+        let replies = peer.replies().await;
+        assert!(replies.contains("|:7|") && replies.ends_with(UNREAD), "{case}: {replies}");
+    }
+}
+
+/// Any visitor can choose a name, and must not fail the other callers of a shared connection with it.
+#[apply(both_modes)]
+async fn a_name_that_is_too_long_holds_only_the_keys_that_its_command_could_have_read() {
+    let key = &*"k".repeat(2000);
+    let (limiter, getter) =
+        ("return redis.call('INCR', KEYS[1])", "return redis.call('GET', KEYS[1])");
+    let queued = |all: &[&[&str]]| {
+        let all = [&[&["MULTI"][..]], all, &[&["EXEC"]]].concat();
+        Vec::from_iter(all.into_iter().map(request)).concat()
+    };
+    for (case, (command, holds)) in [
+        (request(&["EVAL", limiter, "1", key]), false),
+        (request(&["EVAL", limiter, "2", key, "0"]), false),
+        (request(&["EVAL", getter, "1", key]), false),
+        (request(&["EVAL", getter, "2", "0", key]), true),
+        (request(&["MGET", key, "0"]), true),
+        (request(&["BLPOP", key, "0", "1"]), true),
+        (queued(&[&["GET", key], &["INCR", key]]), false),
+        (queued(&[&["GET", "0"], &["INCR", key]]), true),
+        (queued(&[&["INCR", key], &["GET", "0"]]), true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        let [before, other, own] = ["0", "other", "0"].map(|name| request(&["INCR", name]));
+        peer.send([before, command, other, own].concat()).await;
+        let replies = peer.replies().await;
+        let last = if holds { UNREAD } else { ":2|" };
+        assert!(replies.starts_with(":1|") && replies.ends_with(last), "{case}: {replies}");
+        assert_eq!(replies.split('|').filter(|it| *it == ":1").count(), 2, "{case}: {replies}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn it_does_not_however_late_it_comes_and_however_many_reads_have_failed() {
     for reads in [2, 2 * MAX_DEPTH] {
