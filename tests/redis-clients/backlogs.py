@@ -136,6 +136,21 @@ class Celery(Backlog):
         self.assertEqual(self.kept(self.RECIPE, 20), 20)
         self.assertEqual(self.store.llen("celery"), 20)
 
+    def test_the_recipe_refuses_a_job_that_a_worker_could_not_note(self) -> None:
+        channel = self.channel()
+
+        def publish(size: int) -> None:
+            message = channel.prepare_message("x" * (size * 3 // 4))
+            channel.basic_publish(message, exchange="", routing_key="celery")
+
+        with self.assertRaises(ValueError):
+            publish(1_048_300)
+        publish(999_000)
+        taken = channel.basic_get("celery")
+        self.assertEqual(self.store.exists(f"taken:{taken.delivery_tag}"), 1)
+        taken.ack()
+        self.assertEqual(self.store.exists("celery", "taken"), 0)
+
     def test_the_recipe_gives_a_job_back_while_another_is_acknowledged(self) -> None:
         self.send(2, padding="")
         channel = self.channel()
