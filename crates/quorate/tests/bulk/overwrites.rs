@@ -9,7 +9,7 @@ use quorate_protocol::quota::{Order, Terms};
 use rand::prelude::*;
 
 use super::cluster::PATIENCE;
-use super::points::{elements, with_a_key};
+use super::points::{Running, elements, with_a_key};
 use super::snapshots::put_all;
 use super::*;
 
@@ -119,6 +119,22 @@ fn an_overwrite_of_a_full_namespace_deletes_no_key_that_it_must_put_back() {
     put_all(&client, "junk", 500, b"0");
     limit(&cluster, 90);
     succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
+    assert!(contents(&cluster) == wanted);
+}
+
+#[test]
+fn a_resumed_overwrite_makes_room_again() {
+    let cluster = with_a_key(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    put_all(&client, "large", 400, &[b'1'; 256 << 10]);
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    let wanted = contents(&cluster);
+    put_all(&client, "large", 400, b"wrong");
+    let line = "restore b --identity key --overwrite --checkpoint place";
+    Running::start(&cluster, here, line).until(|| here.join("place").exists());
+    put_all(&client, "junk", 400, &[b'2'; 256 << 10]);
+    limit(&cluster, 90);
+    assert!(succeeds(quorate(&cluster, here, line)).contains("Resuming after"));
     assert!(contents(&cluster) == wanted);
 }
 

@@ -134,6 +134,32 @@ fn rename_restore_and_sweep(quota: &str) {
     });
 }
 
+/// No page is freed until the search that follows a group's restore has ended. Here that takes half a minute, since
+/// another client has begun it and gone.
+#[test]
+fn an_overwrite_after_a_groups_restore_waits_until_it_can_free_pages() {
+    let mut dev = Dev::start("--gateways 0");
+    let line = |number| format!("{{\"key\":\"k{number}\",\"value\":\"v\"}}\n");
+    fs::write(dev.path("in"), String::from_iter((0..30_000).map(line))).unwrap();
+    for line in ["import in", "backup-key key", "backup b --recipient key.pub"] {
+        dev.run(line).ok();
+    }
+    with_each_disk(&mut dev, |node| _ = mark(node).ok());
+    end_restore(&dev, 0);
+    let leaver = open(&dev);
+    leaver.get("k0").wait().unwrap();
+    _ = leaver.with_timeout(Duration::from_millis(150)).sweep_lists().wait();
+    drop(leaver);
+    let runaway = serde_json::json!({"key": "runaway", "list": vec!["x".repeat(100); 1000]});
+    fs::write(dev.path("more"), runaway.to_string()).unwrap();
+    dev.run("import more").ok();
+
+    dev.run("restore b --identity key --overwrite").ok();
+    let mut scan = open(&dev).scan().with_hidden_keys();
+    let entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+    assert_eq!(entries.filter(|entry| entry.kind == Kind::Hidden).count(), 1, "pages are left");
+}
+
 #[test]
 fn a_killed_import_leaves_no_part_of_a_list_and_a_second_run_gives_all() {
     const LENGTH: usize = 100_000;

@@ -155,11 +155,11 @@ impl Restore {
                 while scan.wait_next().transpose().context(BLOCKED)?.is_some() {}
             }
         }
-        let present = if done > 0 || self.merge {
-            Present::none()
-        } else if self.overwrite {
+        let present = if self.overwrite {
             wanted.backup.keep()?;
             room::make(wanted, client, summary)?
+        } else if done > 0 || self.merge {
+            Present::none()
         } else {
             self.within(wanted, None)?.0.context(FOREIGN)?
         };
@@ -217,7 +217,11 @@ impl Restore {
             let weight = entry.weight();
             let is_list = !matches!(&entry, Whole::InMemory(it) if it.kind != Kind::List);
             let is_present = present.has(number)?
-                || done > 0 && is_list && weight > LONG_LIST && is_held(client, &entry)?;
+                || done > 0
+                    && !replaces
+                    && is_list
+                    && weight > LONG_LIST
+                    && is_held(client, &entry)?;
             let mut is_refused = false;
             match entry {
                 // In a namespace that was in use, a paused gateway may still have a write of the key.

@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use quorate_client::sorted::{Sorter, Value as Sortable};
@@ -17,7 +17,7 @@ use super::wanted::{Difference, Held, Present, Wanted, size_of_record, sortable}
 use crate::bulk::WRITE_FAILED;
 use crate::output::{count, note};
 
-/// How long it waits for the pages of deleted lists to be freed.
+/// How long it waits for the pages of deleted lists to be freed, beside the time for reading every key.
 const LONGEST_SWEEP: Duration = Duration::from_secs(60);
 /// How many long lists it mends at once.
 const MENDERS: usize = 32;
@@ -59,6 +59,7 @@ impl<T: Sortable> Chosen<T> {
 /// the keys that then hold what is wanted, apart from those that it has shrunk.
 pub(super) fn make(wanted: &Wanted, client: &Client, summary: &mut Value) -> Result<Present> {
     let (mut loader, mut extra, mut changed) = (wanted.loader(), 0, Chosen::new(wanted.scratch()));
+    let began = Instant::now();
     let (present, _) = wanted.compare(Scan::skip_unreadable, |name, difference| {
         extra += usize::from(matches!(difference, Difference::Extra));
         match difference {
@@ -88,7 +89,7 @@ pub(super) fn make(wanted: &Wanted, client: &Client, summary: &mut Value) -> Res
         })
     })?;
     loader.drain().context(WRITE_FAILED)?;
-    sweep_lists(client);
+    sweep_lists(client, began.elapsed());
 
     let partial = partial.into_inner().unwrap_or_else(PoisonError::into_inner);
     let fill = |_, list: Whole| client.fill_to(&list).context(WRITE_FAILED);
@@ -118,8 +119,12 @@ fn side_by_side(
 }
 
 /// The sweep only makes room, and a thief may have left records that fail it or make it endless.
-fn sweep_lists(client: &Client) {
-    let (sweep, (ended, has_ended)) = (client.sweep_lists(), mpsc::channel());
+///
+/// After a restore or a salvage of a group it must first read every key, which has just taken about `one_scan`.
+fn sweep_lists(client: &Client, one_scan: Duration) {
+    let patience = LONGEST_SWEEP + 4 * one_scan;
+    let (sweep, (ended, has_ended)) =
+        (client.with_timeout(patience).sweep_lists(), mpsc::channel());
     thread::spawn(move || ended.send(sweep.wait()));
-    _ = has_ended.recv_timeout(LONGEST_SWEEP);
+    _ = has_ended.recv_timeout(patience);
 }
