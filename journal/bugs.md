@@ -12,7 +12,7 @@ Fixed bugs have their files in [bugs](bugs). A letter and a number name a bug th
 | phpredis's limits | A key or a value past its limit gets `ERR`, which phpredis hides. Programs that give no name match on that code, and nothing tells them from phpredis | [phpredis-hides-a-limit](bugs/phpredis-hides-a-limit.md) |
 | Restore points | A restore keeps its point with a file in the backup, which it may be unable to write. Nothing shows when a point that 0.5.0 misdated was made | [overwrite-deletes-what-it-cannot-put-back](bugs/overwrite-deletes-what-it-cannot-put-back.md), [clock-jump-misdates-points](bugs/clock-jump-misdates-points.md) |
 | Closing a namespace | Once an outdated copy of the owner's file has reopened, `share` or `revoke` with the latest copy takes that rotation for the whole history. A lost member that is down when an offline salvage is delivered is not held | [reopen-trusts-a-partial-record](bugs/reopen-trusts-a-partial-record.md), [salvage-leaves-a-namespace-open](bugs/salvage-leaves-a-namespace-open.md) |
-| A repeated data key | If clocks were fast only after a restore's copies were made, and the owner's record is lost, a later rotation repeats an erased key if it begins in the very second of that one's number. **It has no test** | [reopening-repeats-a-data-key](bugs/reopening-repeats-a-data-key.md) |
+| A repeated data key | If clocks were fast only after a restore's copies were made, and the owner's record is lost, a later rotation repeats an erased key if it begins in the very second of that one's number | [reopening-repeats-a-data-key](bugs/reopening-repeats-a-data-key.md) |
 | Going back | 0.5.0 changed its ledgers and kept the format's name, so 0.4.1 takes them for damage | Neither can be changed: [old-release-calls-an-upgraded-store-damaged](bugs/old-release-calls-an-upgraded-store-damaged.md) |
 |  | A Redis that is at its `maxmemory`, and has an eviction policy, evicts a few keys for the connection of `import --from` before that refuses it | Any connection does that |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md) |
@@ -73,7 +73,6 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Restores in little room | The pages of a deleted list leave records for a grace, and the restored ones have other names | [overwriting-in-little-room](overwriting-in-little-room.md) |
 | Large overwrites | By reading, an intent holds both values and is written on the overdraft, while a transaction's limit counts only growth. So in a full namespace about ten overwrites of 3 MB spend the overdraft, and 14 of 26 small `MSET`s were refused. 0.5.0 refused the large ones instead | Nothing. A full group could limit what a client's intents add |
-| Interrupted `revoke` | The servers have its charter and the rotation record does not, so after a restore `reopen` needs `--keep`, which forces a rotation. 0.5.0 reopened | [reopen-trusts-a-partial-record](bugs/reopen-trusts-a-partial-record.md) |
 | Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
 | Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as one that is 16 keys behind it. | [given-up-writes](given-up-writes.md#carrying) |
 | Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [given-up-writes](given-up-writes.md#carrying) |
@@ -128,7 +127,6 @@ These break no promise. The manual states each, and the journal argues that no f
 - One recorded run stalled for about 25 s beside a mixed liar.
 - A stream with a slow clock may relay no ceiling. `changes` once exited with 3 when a group was stalled at its start.
 - A bad summary beside damaged records that have been replaced may still cost the disk. After a rotation, `salvage` asked about deleted keys although none had been dropped.
-- In a full namespace, 3 of 500 pipelines had a pop refused that succeeds alone.
 - With `page_records = 16` beside a busy namespace, listings and backups ran for over 120 s. An import shortened a deadline past the year 500,000.
 - The stage `quotas` once ended with an honest replica that did not vote. That [has not recurred](suites-after-the-fixes-of-0.4.1.md) in 96 runs.
 - At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.

@@ -30,8 +30,9 @@ The record now also goes beside the link that is named, if that can be written, 
 `a_link_that_is_pointed_at_another_copy_keeps_its_rotation_record` and `reopening_with_no_record_advises_keeping_all_only_if_nobody_was_revoked` failed before. The mutant `link-has-no-rotation-record` is the old rule.
 `OWNER_FILE.issued` still lies only beside the file, so it must move with that, or a `revoke` that never finished is forgotten.
 
-**An interrupted `revoke`.** The same tester ended one with Ctrl-C while it waited for a silent server. The servers then have a charter that the record lacks, so after a restore `reopen` calls the only record out of date, and needs `--keep`. That is open, and lets nobody in.
-`has_missed_a_charter` could excuse the revocations that `OWNER_FILE.issued` lists as begun. We did not loosen that guard with no time for a tester to try it.
+**An interrupted `revoke`.** The same tester ended one with Ctrl-C while it waited for a silent server. The servers then had a charter that the record lacked, so after a restore `reopen` called the only record out of date, and needed `--keep`.
+The record was written at the end of each step. It is now written as soon as the rotator has a charter, before any server gets that, in every command. That costs an fsync for each charter. The test is `a_revocation_that_is_killed_leaves_its_record_up_to_date`.
+To have `has_missed_a_charter` excuse the revocations that `OWNER_FILE.issued` lists as begun was the other option. It would have trusted a copy whose revocation another copy had finished.
 
 **The tests** are in `rotation::records`. Each failed with the program of 0.5.0. The mutants are `closed-charter-is-recorded` and `reopening-asks-no-server`.
 

@@ -101,6 +101,7 @@ pub struct Rotator {
     /// Whether it has found the namespace open. Until then the servers' charter may be from restored disks, and must
     /// not pass for the owner's latest.
     has_found_open: bool,
+    recorder: Box<dyn Fn(&EraCertificate) + Send + Sync>,
 }
 
 impl Rotator {
@@ -123,6 +124,7 @@ impl Rotator {
             kept: None,
             has_delivered: false,
             has_found_open: false,
+            recorder: Box::new(|_| {}),
         };
         known.map(|known| rotator.recall(known)).transpose()?;
         Ok(rotator)
@@ -138,6 +140,13 @@ impl Rotator {
         }
         self.records.push(charter);
         Ok(())
+    }
+
+    /// Has it give `recorder` each new [certificate](Self::certificate) before any server gets that, so that a step
+    /// which is killed leaves no record out of date.
+    #[doc(hidden)]
+    pub fn record_with(&mut self, recorder: impl Fn(&EraCertificate) + Send + Sync + 'static) {
+        self.recorder = Box::new(recorder);
     }
 
     /// The latest charter that it knows.
@@ -241,6 +250,7 @@ impl Rotator {
             && self.seen.is_said_by(charter)
             && let Some(signed) = self.eras.signed_charter()
         {
+            (self.recorder)(signed);
             self.kept = Some((charter.clone(), signed.clone()));
         }
     }

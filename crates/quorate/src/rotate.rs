@@ -28,14 +28,14 @@ const LOCKED: &str = "another command is rotating this namespace's key";
 const UNOPENED: &str = "can't reopen the namespace. Every group must vote first";
 
 /// A rotator whose charters go to the rotation record.
-struct Session<'a> {
-    records: Records<'a>,
+struct Session {
+    records: Records,
     bookmark: PathBuf,
     rotator: Rotator,
 }
 
-impl<'a> Session<'a> {
-    fn open(owner: &'a Owner, target: &Target, global: &Global) -> anyhow::Result<Self> {
+impl Session {
+    fn open(owner: &Owner, target: &Target, global: &Global) -> anyhow::Result<Self> {
         let records = Records::of(&target.owner, owner);
         // The cluster has the charter too, and a thief must be shut out whatever has become of this file.
         let recorded = records.read_own().inspect_err(|error| {
@@ -51,6 +51,9 @@ impl<'a> Session<'a> {
         for (path, other) in records.others() {
             rotator.recall(&other).with_context(|| opening(path))?;
         }
+        let own = records.clone();
+        // The end of each step tries again, and reports a failure.
+        rotator.record_with(move |latest| _ = own.update(latest));
         let bookmark = rotation_record::path(&target.owner).with_added_extension("bookmark");
         Ok(Self { records, bookmark, rotator })
     }

@@ -8,6 +8,7 @@ use borsh::BorshDeserialize;
 use quorate_client::keys::Owner;
 use quorate_client::rotation::{Charter, EraCertificate};
 use quorate_files::{Error, read_public, write_public};
+use quorate_protocol::record::Namespace;
 use quorate_protocol::rotation::Decree;
 
 /// The kinds of the file, now and before 0.4.0.
@@ -38,22 +39,23 @@ pub(crate) fn path(owner_file: &Path) -> PathBuf {
 }
 
 /// Every place where a command may have kept the record of one owner's file.
-pub(crate) struct Records<'a> {
-    owner: &'a Owner,
+#[derive(Clone)]
+pub(crate) struct Records {
+    namespace: Namespace,
     /// Beside the file itself.
     pub(crate) own: PathBuf,
     /// Beside each link that led to it, and where a piped file has its record.
     others: Vec<PathBuf>,
 }
 
-impl<'a> Records<'a> {
-    pub(crate) fn of(owner_file: &Path, owner: &'a Owner) -> Self {
+impl Records {
+    pub(crate) fn of(owner_file: &Path, owner: &Owner) -> Self {
         let follow = |link: &PathBuf| Some(link.with_file_name(link.read_link().ok()?));
         let names = std::iter::successors(Some(owner_file.into()), follow).take(MAX_LINKS + 1);
         let mut others = Vec::from_iter(names.map(|name| path(&name)));
         let own = others.pop().expect("the first name is there");
         others.push(path(owner.namespace().to_string().as_ref()));
-        Self { owner, own, others }
+        Self { namespace: owner.namespace(), own, others }
     }
 
     /// The one beside the file itself.
@@ -64,12 +66,12 @@ impl<'a> Records<'a> {
     /// Those elsewhere. A link may once have led to another namespace's file, whose record is passed over.
     pub(crate) fn others(&self) -> impl Iterator<Item = (&PathBuf, EraCertificate)> {
         let found = self.others.iter().filter_map(|path| Some((path, read(path).ok()?)));
-        found.filter(|(_, it)| it.namespace() == self.owner.namespace())
+        found.filter(|(_, it)| it.namespace() == self.namespace)
     }
 
     /// The latest charter in any of them.
     pub(crate) fn last_charter(&self) -> Option<Charter> {
-        let own = self.read_own().ok().filter(|it| it.namespace() == self.owner.namespace());
+        let own = self.read_own().ok().filter(|it| it.namespace() == self.namespace);
         let all = own.into_iter().chain(self.others().map(|(_, it)| it));
         all.filter_map(|it| it.charter()).max_by_key(Charter::precedence)
     }

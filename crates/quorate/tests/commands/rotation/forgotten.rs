@@ -131,3 +131,28 @@ fn a_reopening_repeats_no_erased_data_key_though_the_eras_are_ahead_of_the_clock
     let key = latest(&dev).keyring.current;
     assert!(erased.iter().all(|it| *it < key), "{key:?} is no later than {erased:?}");
 }
+
+/// A charter that is ahead stands for fast clocks the first time, and for an hour's passing the second.
+#[test]
+#[should_panic(expected = "an erased data key is used again")]
+fn known_issue_a_rotation_in_the_second_of_an_erased_one_repeats_its_data_key() {
+    let mut dev = Dev::start("--gateways 0");
+    let [(kept, _), (thief, _)] = ["kept", "thief"].map(|name| issue(&dev, name, "writer"));
+    let (owner, ahead) = (rotator(&dev).0, Era((Now::read().wall / SECOND) as u32 + 3600));
+    let rotate_then = |dev: &Dev, member| {
+        let (access, last) = (owner.own_access(), latest(dev));
+        let charter = Signed::new(owner.cluster(), &access.key, Charter { era: ahead, ..last });
+        offer(dev, &EraCertificate::Charter(Box::new((access.credential.admission, charter))));
+        begin_rotation(dev, member);
+        latest(dev).keyring.current
+    };
+    with_each_disk(&mut dev, copy);
+    let erased = rotate_then(&dev, &thief);
+    with_each_disk(&mut dev, |node| {
+        restore(node);
+        mark(node).ok();
+    });
+    dev.run("cluster restore --group 0").ok();
+    dev.run(&format!("namespace reopen {OWNER} --keep kept")).ok();
+    assert_ne!(rotate_then(&dev, &kept), erased, "an erased data key is used again");
+}

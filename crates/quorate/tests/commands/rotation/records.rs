@@ -3,13 +3,14 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
+use quorate_client::keys::Access;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::era::MAX_LISTED;
 
 use super::restores::{copy, mark, restore, with_each_disk};
 use super::{OWNER, issue, latest};
-use crate::harness::Dev;
+use crate::harness::{Background, Dev, eventually, kill};
 
 const FILE: &str = "cluster/client/dev.owner";
 
@@ -91,6 +92,38 @@ fn a_link_that_is_pointed_at_another_copy_keeps_its_rotation_record() {
     dev.run("namespace reopen --owner link").ok();
     dev.run("--config thief.toml get key").fails(2, "revoked");
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+}
+
+#[test]
+fn a_revocation_that_is_killed_leaves_its_record_up_to_date() {
+    let mut dev = start();
+    dev.run(&format!("namespace rotate {OWNER} --keep kept thief")).ok();
+    let (thief, silent) =
+        (Access::load(&dev.path("thief")).unwrap().key.public(), dev.node("node-3"));
+    kill(silent.pid);
+    let mut revoke = dev.command(&format!("namespace revoke thief {OWNER}"));
+    let revoke = Background::start(&mut revoke, &dev.path("revoke.log"));
+    eventually("the servers have its charter", || latest(&dev).has_revoked(&thief));
+    revoke.kill();
+    with_each_disk(&mut dev, |_| {});
+    dev.run("cluster restore --group 0").ok();
+    dev.run(&format!("namespace reopen {OWNER}")).ok();
+    dev.run("--config thief.toml get key").fails(2, "revoked");
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+}
+
+#[test]
+#[should_panic(expected = "the revocation is forgotten")]
+fn known_issue_an_unfinished_revocation_is_forgotten_if_the_link_moves_without_the_list() {
+    let mut dev = start();
+    with_each_disk(&mut dev, copy);
+    restore_copies(&mut dev);
+    dev.run("namespace revoke thief --owner link").fails(3, "namespace reopen");
+    fs::remove_file(dev.path("link")).unwrap();
+    symlink("copy", dev.path("link")).unwrap();
+    restore_copies(&mut dev);
+    dev.run("namespace reopen --owner link --keep-all").ok();
+    assert_ne!(dev.run("--config thief.toml get key").code, 0, "the revocation is forgotten");
 }
 
 #[test]
