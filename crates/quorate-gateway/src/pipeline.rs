@@ -11,6 +11,7 @@ use crate::command::{COMMANDS, Gather, Plan, Work};
 use crate::deadlines::{Arrival, Terms};
 use crate::lanes::Lanes;
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
+use crate::lost_read::LostRead;
 use crate::metrics::Metrics;
 use crate::order::Received;
 use crate::outcome::{Failure, NO_ROOM};
@@ -157,7 +158,7 @@ impl<S: Store> Pipeline<S> {
                 Err(_) => false,
             };
             if reads {
-                self.lanes.note_oversized_read();
+                self.lanes.note_lost_read(&LostRead::ANY_KEY);
             }
             (work, keys, more) = (Err(Failure::not_applied(NO_ROOM).into_reply()), 0, 0);
             self.note_shed();
