@@ -325,10 +325,13 @@ The lost vote still takes [a third round](bugs/restart-forgets-what-is-final.md#
 
 ## The sweep from seed 1310000000
 
-It ran on 299043c9. Each failure was replayed on a later build, whose report [says which command ends it](../crates/quorate-lab/SIMULATOR.md#the-checks).
+It ran on 299043c9. Each failure was replayed on that commit with only the members' and the simulator's fixes added, whose report [says which command ends it](../crates/quorate-lab/SIMULATOR.md#the-checks).
 
 | Seed | What the trace shows | It ends by |
 |---|---|---|
 | 1311003114, with `--eras` | A swapped-in member needs the liar, which alone is in the hostile namespace's next era | Declaring the liar, which `status` calls `unverified` |
 | 1310005638 | An old member rebooted and has not merged the hostile namespace, so four newcomers need the liar there | The same |
+| 1311007207, with `--eras` | The same, but three old members have not merged that namespace | The same |
+| 1310018265 | One voter holds a revoked writer's write in the hostile namespace, and the liar does not vote | Itself, with [the fix](bugs/unbacked-write-stalls-a-newcomer.md) |
+| 1311005894, with `--eras` | After a restore one member has two of a thief's writes, below the others' watermarks. Two merges excuse each in turn. But they have room for one hint and a page has both keys, so the listing goes back to that page for ever | **Nothing.** `status` names only honest members. It takes a page with more such keys than there is room for hints, and the real room is 65,536. A page could be limited to that room, which would change the history of every seed with a small one |
 | 1310008795 | The liar's hollow votes keep four keys undecided, and a writer repeats them without end. A swapped-in member has room for one hint, its sessions close every second, and its watermark stays at zero. Which of those bounds holds it was not found | Declaring the liar. `status` gives `undecided`, and lists the liar among three missing members |

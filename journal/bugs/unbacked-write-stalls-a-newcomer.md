@@ -13,7 +13,7 @@ The newcomer fetched the write every 2 s and never stored it, so the change neve
 The test shows both: without the fix, a holder that calls itself unproven got its write copied, and only an honest one did not.
 
 **Tests.** `a_newcomer_copies_the_write_while_an_old_member_merges` failed before. Three more in `passes/unbacked.rs` guard the cases that must not copy. The mutants are `unbacked-write-asks-only-voters` and `merging-member-backs-a-write`.
-The five seeds fail only on older builds, so none was replayed on the fix.
+Those five seeds fail only on older builds. Seed 1310018265 stalled in the same way on 299043c9, and passes there with the fix.
 
 **Cost.** None until a merge has stalled.
 
