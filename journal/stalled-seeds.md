@@ -325,13 +325,15 @@ The lost vote still takes [a third round](bugs/restart-forgets-what-is-final.md#
 
 ## The sweep from seed 1310000000
 
-It ran on 299043c9. Each failure was replayed on that commit with only the members' and the simulator's fixes added, whose report [says which command ends it](../crates/quorate-lab/SIMULATOR.md#the-checks).
+On 299043c9, four of the first 25,000 seeds failed, and five of 12,000 from 1311000000 with `--eras`. None was unsafe. Each stalled merge was replayed on that commit with only the members' and the simulator's fixes added, whose report [says which command ends it](../crates/quorate-lab/SIMULATOR.md#the-checks).
 
 | Seed | What the trace shows | It ends by |
 |---|---|---|
 | 1311003114, with `--eras` | A swapped-in member needs the liar, which alone is in the hostile namespace's next era | Declaring the liar, which `status` calls `unverified` |
 | 1310005638 | An old member rebooted and has not merged the hostile namespace, so four newcomers need the liar there | The same |
-| 1311007207, with `--eras` | The same, but three old members have not merged that namespace | The same |
+| 1311007207 and 1311010715, with `--eras` | The same, but three old members have not merged that namespace | The same |
+| 1311011819, with `--eras` | At f = 3, twenty servers used up the run's steps within a second of the last rotation's start. It was not replayed on the fixes | Nothing was seen to stall |
 | 1310018265 | One voter holds a revoked writer's write in the hostile namespace, and the liar does not vote | Itself, with [the fix](bugs/unbacked-write-stalls-a-newcomer.md) |
 | 1311005894, with `--eras` | After a restore one member has two of a thief's writes, below the others' watermarks. Two merges excuse each in turn. But they have room for one hint and a page has both keys, so the listing goes back to that page for ever | **Nothing.** `status` names only honest members. It takes a page with more such keys than there is room for hints, and the real room is 65,536. A page could be limited to that room, which would change the history of every seed with a small one |
+| 1310024366 | No liar. One of a saved write's three voters is cut off from the switch until just after the newcomers' wait, while voters' passes are held up. Three newcomers copy the write as undecided, and a reader waits. It is [the lost vote](bugs/switch-discards-votes.md#what-stays-open), and was not replayed | A writer, as the reader's error says |
 | 1310008795 | The liar's hollow votes keep four keys undecided, and a writer repeats them without end. A swapped-in member has room for one hint, its sessions close every second, and its watermark stays at zero. Which of those bounds holds it was not found | Declaring the liar. `status` gives `undecided`, and lists the liar among three missing members |

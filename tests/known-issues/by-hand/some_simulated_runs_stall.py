@@ -8,7 +8,7 @@ import subprocess
 
 from harness import CONTROL, QUORATE, need, verdict
 
-SEEDS = [100064780, 100041562, 100003584, 100019198, 100085870, 100094783]
+SEEDS = [1310008795, 1310024366, 1310005638]
 stalls = []
 for seed in range(6) if CONTROL else SEEDS:
     command = [f"{QUORATE}-lab", "sim", "--seeds", str(seed)]
