@@ -13,6 +13,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from clock import Clock
 from faults import judge, run_clients, stage
 from rig import Cluster, Command, Failure, Link, require
 
@@ -198,23 +199,15 @@ PLANTS = {
 
 def spoil_clock(cluster: Cluster) -> Callable[[], None]:
     """Returns a step that makes the clock of the gateway that does not forward jump."""
-    file, draft = cluster.root / "clock", cluster.root / "clock.draft"
+    clock = Clock(cluster.root / "clock")
     errors = itertools.cycle(CLOCK_ERRORS)
 
     def jump() -> None:
-        draft.write_text(f"{next(errors):+}\n")
-        draft.replace(file)
+        clock.set_error(next(errors))
         time.sleep(2)
 
-    file.write_text("+0\n")
     gateway = cluster.gateways[-1]
-    gateway.command[:0] = [
-        "env",
-        "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
-        f"FAKETIME_TIMESTAMP_FILE={file}",
-        "FAKETIME_CACHE_DURATION=1",
-        "FAKETIME_DONT_FAKE_MONOTONIC=1",
-    ]
+    gateway.command[:0] = clock.prefix
     gateway.restart()
     return jump
 

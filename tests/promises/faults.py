@@ -13,30 +13,37 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
-from rig import Cluster, Link, Replica, directory, require, running
-from unknown_outcomes import paused
+from rig import Cluster, Link, Replica, directory, paused, require, running
 
 KINDS = [
     *["kill gateway", "pause gateway", "outage"] * 2,
     *["kill in outage", "kill replicas", "reboot", "flip a bit", "rotate"],
 ]
 History = TypeVar("History")
+# The rule that a history breaks, and what shows it.
+Finding = tuple[str, object]
+Findings = Iterator[Finding]
+
+
+def arguments(description: str | None, duration: int) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("binaries", type=Path)
+    parser.add_argument("--dir", type=Path, required=True)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=int, default=duration)
+    return parser
 
 
 @contextmanager
 def stage(description: str | None, duration: int) -> Iterator[tuple[Cluster, argparse.Namespace]]:
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("binaries", type=Path)
-    parser.add_argument("--dir", type=Path, required=True)
+    parser = arguments(description, duration)
     parser.add_argument("--attack", default="mixed")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration", type=int, default=duration)
     args = parser.parse_args()
     binaries = args.binaries.resolve()
     options = f"--faults 3 --groups 2 --liars 3 --attack {args.attack} --gateways 4"
@@ -150,19 +157,33 @@ def run_clients(
     return tally
 
 
+def require_right(findings: Iterable[Finding], tally: Counter[str], cases: Sequence[str]) -> None:
+    """The run must have broken no rule, and must have had each of `cases`."""
+    wrong = list(findings)
+    print(json.dumps(dict(sorted(tally.items())), indent=1))
+    shown = Counter[str]()
+    for rule, evidence in wrong:
+        shown[rule] += 1
+        if shown[rule] <= 3:
+            print(f"{rule}: {evidence}")
+    require(not wrong, str(dict(shown)))
+    for case in cases:
+        require(tally[case], f"the run proves nothing: it had no case of '{case}'")
+
+
 def judge(
     history: History,
-    check: Callable[[History], Iterator[tuple[str, object]]],
+    check: Callable[[History], Findings],
     plants: Mapping[str, Callable[[History], None]],
     tally: Counter[str],
     cases: Sequence[str],
+    troubles: Sequence[Finding] = (),
 ) -> None:
-    """`check` must accept the history, and name each fault that `plants` puts in a copy of it."""
-    wrong = list(check(history))
-    print(json.dumps(dict(sorted(tally.items())), indent=1), *wrong[:10], sep="\n")
-    require(not wrong, str(dict(Counter(rule for rule, _ in wrong))))
-    for case in cases:
-        require(tally[case], f"the run proves nothing: it had no case of '{case}'")
+    """`check` must accept the history, and name each fault that `plants` puts in a copy of it.
+
+    `troubles` is what went wrong outside the history, such as a crash.
+    """
+    require_right([*troubles, *check(history)], tally, cases)
     for rule, plant in plants.items():
         spoiled = copy.copy(history)
         plant(spoiled)

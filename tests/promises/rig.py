@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum
 from pathlib import Path
+from signal import Signals
 from typing import Any
 
 import redis
@@ -47,11 +48,26 @@ def wait_until(what: str, holds: Callable[[], object], limit: float = RECOVERY_L
     return time.monotonic() - began
 
 
+def replace_file(file: Path, text: str) -> None:
+    """A process that reads the file meanwhile gets the old text or the new."""
+    draft = file.with_suffix(".draft")
+    draft.write_text(text)
+    draft.rename(file)
+
+
 class Process:
     """A replica or gateway. Signals go through a pidfd, so they can't reach a reused id."""
 
-    def __init__(self, command: list[str], address: str, log: Path, pid: int | None = None) -> None:
-        self.command, self.log = command, log
+    def __init__(
+        self,
+        command: list[str],
+        address: str,
+        log: Path,
+        pid: int | None = None,
+        group_id: int | None = None,
+    ) -> None:
+        self.command, self.log, self.group_id = command, log, group_id
+        self.must_run, self.has_crashed = True, False
         self.host, port = address.split(":")
         self.port = int(port)
         self.child: subprocess.Popen[bytes] | None = None
@@ -60,36 +76,54 @@ class Process:
 
     def _spawn(self) -> int:
         with self.log.open("ab") as log:
-            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, group=self.group_id)
         return self.child.pid
 
     def has_ended(self, wait: float | None = 0) -> bool:
         return bool(select.select([self.pidfd], [], [], wait)[0])
 
-    def signal(self, which: signal.Signals) -> None:
+    def signal(self, which: Signals) -> None:
         signal.pidfd_send_signal(self.pidfd, which)
+
+    def release(self) -> None:
+        """From now until its next start, its end is no crash."""
+        self.has_crashed |= self.must_run and self.has_ended()
+        self.must_run = False
 
     def crash_at_next_write(self) -> None:
         require(not self.has_ended(), f"a process ended by itself: see {self.log}")
         for limit in resource.RLIMIT_CORE, resource.RLIMIT_FSIZE:
             resource.prlimit(self.pid, limit, (0, 0))
 
-    def kill(self) -> None:
+    def kill(self, how: Signals = Signals.SIGKILL) -> None:
+        self.release()
         if not self.has_ended():
-            self.signal(signal.SIGKILL)
+            self.signal(how)
         self.has_ended(wait=None)
         if self.child:
             self.child.wait()
 
     def start(self) -> None:
-        os.close(self.pidfd)
         self.pid = self._spawn()
-        self.pidfd = os.pidfd_open(self.pid)
+        # The descriptor keeps its number, so another thread never finds it closed.
+        opened = os.pidfd_open(self.pid)
+        os.dup2(opened, self.pidfd, inheritable=False)
+        os.close(opened)
+        self.must_run = True
 
     def restart(self) -> None:
         require(not self.has_ended(), f"a process ended by itself: see {self.log}")
         self.kill()
         self.start()
+
+
+@contextmanager
+def paused(processes: Sequence[Process]) -> Iterator[None]:
+    for process in processes:
+        process.signal(signal.SIGSTOP)
+    yield
+    for process in processes:
+        process.signal(signal.SIGCONT)
 
 
 class Link:
@@ -159,6 +193,11 @@ class Replica:
     def segments(self) -> list[Path]:
         return sorted(self.data_dir.rglob("*.v2.log"))
 
+    def clear_runtime_dir(self) -> None:
+        """Does what a reboot of its machine would."""
+        shutil.rmtree(self.runtime_dir)
+        self.runtime_dir.mkdir(mode=0o700)
+
 
 class Cluster:
     def __init__(self, binaries: Path, root: Path) -> None:
@@ -186,7 +225,9 @@ class Cluster:
             for at, each in enumerate(manifest["gateways"])
         ]
 
-    def attempt(self, *words: str, given: str = "") -> subprocess.CompletedProcess[str]:
+    def attempt(
+        self, *words: str, given: str = "", limit: float | None = None
+    ) -> subprocess.CompletedProcess[str]:
         environment = {"QUORATE_DIR": "operator", "QUORATE_CONFIG": str(self.config)}
         command = [str(self.binaries / "quorate"), *words]
         return subprocess.run(
@@ -196,6 +237,7 @@ class Cluster:
             input=given,
             capture_output=True,
             text=True,
+            timeout=limit,
             check=False,
         )
 
@@ -215,19 +257,22 @@ class Cluster:
         self.run("namespace", "create", f"{name}.owner")
         return self.issue(name, f"{name}.owner")
 
-    def wait_until_voting(self) -> float:
+    def status(self) -> list[dict[str, Any]]:
+        """What `cluster status` says of each replica, if it says anything."""
+        printed = self.attempt("--json", "cluster", "status").stdout
+        return list(json.loads(printed)["nodes"]) if printed else []
+
+    def wait_until_voting(self, limit: float = RECOVERY_LIMIT) -> float:
         def all_vote() -> bool:
-            nodes = json.loads(self.attempt("--json", "cluster", "status").stdout)["nodes"]
-            voting = {node["name"] for node in nodes if node["state"] == "voting"}
+            voting = {node["name"] for node in self.status() if node["state"] == "voting"}
             return all(replica.is_liar or replica.name in voting for replica in self.replicas)
 
-        return wait_until("every honest replica votes", all_vote)
+        return wait_until("every honest replica votes", all_vote, limit)
 
     def reboot(self, replicas: Sequence[Replica]) -> None:
         for replica in replicas:
             replica.process.kill()
-            shutil.rmtree(replica.runtime_dir)
-            replica.runtime_dir.mkdir(mode=0o700)
+            replica.clear_runtime_dir()
         for replica in replicas:
             replica.process.start()
 

@@ -5,18 +5,18 @@ its writes, and each read shows which of them came first. Each ledger has a bala
 Triples are keys that only MSET writes, with one value for all three.
 """
 
-import graphlib
 import itertools
 import math
 import random
 import time
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from faults import judge, run_clients, stage
+from faults import Findings, judge, run_clients, stage
+from precedence import Precedence
 from rig import Cluster, Command, Failure, Link, wait_until
 
 CLIENTS = 16
@@ -197,9 +197,6 @@ class Client:
         wait_until(f"{action.__name__} works", lambda: not self.run(action, keys).failure)
 
 
-Findings = Iterator[tuple[str, object]]
-
-
 def entries(value: bytes) -> list[bytes]:
     return [value[at : at + ID_BYTES] for at in range(0, len(value), ID_BYTES)]
 
@@ -256,34 +253,18 @@ def check_outcome(it: Operation, places: dict[str, int]) -> Findings:
 
 def check_order(history: list[Operation], order: dict[str, list[bytes]]) -> Findings:
     """Looks for a cycle among the ledgers' orders, the reads and real time."""
-    graph: graphlib.TopologicalSorter[object] = graphlib.TopologicalSorter()
+    graph = Precedence()
     for writers in order.values():
-        for earlier, later in itertools.pairwise(writers):
-            graph.add(later, earlier)
-    ends = sorted(it.ended for it in history)
-    for at in range(1, len(ends)):
-        graph.add(at, at - 1)
-
-    def add_times(node: object, it: Operation) -> None:
-        graph.add(bisect_left(ends, it.ended), node)
-        if at := bisect_left(ends, it.began):
-            graph.add(node, at - 1)
-
+        graph.add_sequence(writers)
     for it in history:
-        add_times(it.id, it)
+        graph.add_span(it.id, it.began, it.ended)
         for key, value in it.reads.items():
             # MGET is not a snapshot, so each of its keys is read at an instant of its own.
             node = (it.id, key) if it.kind == "mget" else it.id
-            add_times(node, it)
-            writers, count = order[key], len(value) // ID_BYTES
-            if count:
-                graph.add(node, writers[count - 1])
-            if count < len(writers) and writers[count] != it.id:
-                graph.add(writers[count], node)
-    try:
-        graph.prepare()
-    except graphlib.CycleError as error:
-        yield "no serial order", [node for node in error.args[1] if not isinstance(node, int)]
+            graph.add_span(node, it.began, it.ended)
+            graph.add_read(node, order[key], len(value) // ID_BYTES)
+    if cycle := graph.cycle():
+        yield "no serial order", cycle
 
 
 def check_triples(history: list[Operation]) -> Findings:

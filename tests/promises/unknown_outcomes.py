@@ -7,13 +7,11 @@ it knows the field's value exactly, apart from one increment whose outcome is un
 import argparse
 import json
 import random
-import signal
 import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,9 +20,9 @@ from rig import (
     Command,
     Failure,
     Link,
-    Process,
     Reply,
     directory,
+    paused,
     require,
     running,
     wait_until,
@@ -107,15 +105,6 @@ class Client:
                     tally["settled as applied" if seen > known[key] else "settled as lost"] += 1
                 known[key] = seen
         return wrong
-
-
-@contextmanager
-def paused(processes: list[Process]) -> Iterator[None]:
-    for process in processes:
-        process.signal(signal.SIGSTOP)
-    yield
-    for process in processes:
-        process.signal(signal.SIGCONT)
 
 
 def strand(
