@@ -65,8 +65,8 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Switches without room | A switch that was signed offline can't be abandoned, although its keys have stopped fitting. `--skip-copy` can switch before a member has met its limit, since no report gives the size of a set of slots | [switch-without-room](bugs/switch-without-room.md) |
 | Drops beside a copy | A copy that waits for room holds back the drops of its group's own keys in that namespace | [dead-copies-keep-a-change-waiting](bugs/dead-copies-keep-a-change-waiting.md) |
 | Wrong addresses | `status` and `audit` have no client thread, so they never replace a cached map | [wrong-addresses-strand-clients](bugs/wrong-addresses-strand-clients.md) |
-| A starved copy | One follower's unpaced pulls take the share of all, and a peer that gives one write at a time holds a merge's keys. A fix was built, and undone | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md) |
-| Liars' CPU | A liar's refused peer requests, and its endless pages of true reports, are read outside any pace. Each was measured once, on a test build: a fifth of a core of each member, and 70% of one member's core with three liars. No call failed. **They have no test** | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md), [invented-head-starts-time-out-a-group](bugs/invented-head-starts-time-out-a-group.md) |
+| A slowed copy | Followers take turns by requests, one's unpaced pulls take the share of all, and a peer that gives one write at a time holds a merge's keys. The fix is a patch, which one test of the simulator keeps out | [a-followers-pulls-starve-a-copy](bugs/a-followers-pulls-starve-a-copy.md#the-second-try) |
+| Liars' CPU | A peer's requests outside repair, those that are refused, and replies that nobody asked for are bounded only by their share of each turn. Refused requests took a fifth of a core of each member, once, on a test build. No call failed | [what-a-liar-can-cost](what-a-liar-can-cost.md) |
 | Small servers | The limits on credentials, revocations, open writes and waiting prepares don't shrink with a server's memory, so namespaces that fill them can take a small one past `memory_bytes`. Its test only adds the limits up | [memory-bounds](memory-bounds.md) |
 | Large writes on small servers | Batches that wait for room make the client refuse queued writes as too late | [small-servers-fail-large-writes](bugs/small-servers-fail-large-writes.md) |
 | Full and behind | A server with a full disk that has missed more writes than its reserve holds needs more space to vote after a reboot | [spent-reserve-stalls-a-reboot](bugs/spent-reserve-stalls-a-reboot.md#what-is-left) |
@@ -115,7 +115,6 @@ These break no promise. The manual states each, and the journal argues that no f
 
 - The CPU that a liar's standings cost.
 - [A gap](closing-a-namespace.md#what-is-left) in closing a namespace, from reading: hand-made charters.
-- A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
 - Snapshots beside full disks or power cuts.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
 - One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.

@@ -1,6 +1,6 @@
 # One follower's pulls starved a newcomer's copy
 
-**It is still open.** The fix below was undone, and is [kept as a patch](../../experiments/followers-take-turns.patch). Its tests are now expected to fail, under names that say what goes wrong. The last section has the reason.
+**It is partly fixed.** The ration and the bound on a request's size are in. The rest of the fix below is [kept as a patch](../../experiments/followers-take-turns.patch), and its three tests are expected to fail, under names that say what goes wrong. The last section has the reason.
 
 **Found by** a tester, a model, with a mock of one faulty server among four.
 
@@ -23,7 +23,7 @@
 
 **The cost.** Receipts now come on top of `repair_percent`. A liar still gets an equal part of the share until its ration is spent, and turns that nobody else is waiting for.
 
-**On the real programs, the fix is not yet shown.** The machine's load was over 100, and a newcomer rests while cores are short. So the tester's script missed its 30 s in all six runs, with 126,000 to 266,000 keys, and in three of four runs without the liar too.
+**On the real programs, the first try showed nothing.** The machine's load was over 100, and a newcomer rests while cores are short. So the tester's script missed its 30 s in all six runs, with 126,000 to 266,000 keys, and in three of four runs without the liar too.
 With 100,000 keys, single runs took 29 s beside the pulls and 18 s beside the long listings, against over 40 s and 32 s before. Without the liar they took 16 s, and 21 s before.
 
 **What is left.** The mock now sends each member about 500 refused requests of 128 KB a second. Reading those took about a fifth of a core, and no pace or ration covers a request that is refused.
@@ -36,4 +36,25 @@ With 100,000 keys, single runs took 29 s beside the pulls and 18 s beside the lo
 - Beside slow liars, clients made 5.3% more requests than without them, where the test allows 5%. Over six seeds, the share was 3.4 to 6.0% without the fix and 4.3 to 6.3% with it. So the system is at that limit either way, and any change of timing can cross it.
 - Seed 2429 stalled. A newcomer needed one of two liars to verify a namespace with no keys, and both were still following their peers there. That looks like [the stalled merges](../stalled-seeds.md) that other seeds show, but it was not traced further. 4,000 new seeds had no failure with the fix.
 
-Both pass without the patch. To bring it back, first have slow liars cost fewer requests, and trace that seed with the patch applied.
+## The second try
+
+**Seed 2429 is no fault of the patch.** At f = 2, a member had been swapped in during a switch, beside two liars. Such a member is a lost disk, and needs 2f+1 of its six peers, so one of the liars must help.
+It had merged the first namespace, and waited in the hostile one, where the liars hid a charter and so left their ceilings unproven. Silence would have done as well. My first guess, that the liars' own merges had stalled, was wrong.
+
+The simulator has liars help a group that has no quorum without them, and it counted that member as sound. With `needed_liars` counting a lost disk only once it serves, as the patch now has it, that seed and all of 0 to 2,600 passed.
+A second reader, a model, objected that this also excuses a member which waits only in the hostile namespace, and so would hide seed 1311003114. With the narrower rule that it proposed, seed 2429 stalls again. That is not settled.
+
+**The test of slow liars still fails with the patch.** They add 5.2%, 4.6% and 6.3% to a client's requests on its three seeds, and 5% is allowed in all. The patch does not touch the client.
+By reading, the extra requests are the votes that an idle client leaves with 2f+1 members whenever one has yet to vote, and fewer would not do. I found no saving, and did not try other timings until one passed.
+
+**So only the two bounds that change no timing were kept.** They end the tester's attack, since its pulls are refused.
+
+| A copy of 500,000 keys, on debug builds and busy cores | Seconds |
+|---|---|
+| Beside the liar, before | 368,532 keys after 30 |
+| Beside the liar, with the whole patch | 16.2, 11.8 |
+| With no liar, and the whole patch | 15.3 |
+| Beside the liar, with the two bounds | 11.6, 12.3, 14.3 |
+| With no liar, and the two bounds | 11.5 |
+
+The script is `tests/known-issues/fixed/a_liar_starves_a_newcomers_copy.py`.

@@ -25,4 +25,4 @@
 **What is left.** A replica keeps up to 80 KB of each liar's head starts for each namespace. All namespaces that are due still tick in one turn.
 
 **On the real programs.** No transaction failed in four runs of the tester's script. The server that the mocks aimed at still used 72% of a core, against 68% with no head starts and 9% for its mates, in a debug build on busy cores.
-That is the work of the mocks' endless pages of true reports. Only the rest of 20 µs for each report bounds it, and it is open.
+That is the work of the mocks' endless pages of true reports. [Their ration](liars-ask-and-tell-without-end.md) now bounds it.

@@ -8,6 +8,7 @@ use quorate_protocol::crypto::{Digest, PublicKey};
 use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::map::MapBody;
 use quorate_protocol::record::Namespace;
+use quorate_protocol::storage::Usage;
 use quorate_protocol::wire::Cursor;
 
 /// A listing shows one fact in so many even if the peer has it. That bounds the search for a page.
@@ -78,6 +79,11 @@ impl FactTable {
     /// The length of a namespace's facts, and that of all namespaces'.
     pub(crate) fn bytes(&self, namespace: &Namespace) -> (u64, u64) {
         (self.bytes.get(namespace).copied().unwrap_or(0), self.total_bytes)
+    }
+
+    /// How many facts it holds, and the length of those that concern a namespace.
+    pub(crate) fn usage(&self) -> Usage {
+        Usage { keys: self.entries.len() as u64, bytes: self.total_bytes }
     }
 
     fn recount(&mut self, topic: &Topic, change: impl Fn(usize) -> usize) {

@@ -85,7 +85,7 @@ impl<S: Storage> Replica<S> {
             sessions: Sessions::new(state.map.clone(), standing, seed),
             serving: Serving::new(&tuning),
             sets: Default::default(),
-            peers: Peers::new(now.steady, rng.next_u64()),
+            peers: Peers::new(now.steady, rng.next_u64(), tuning.passes.least_ration),
             reserved: Vec::new(),
             facts: FactTable::new(rng.next_u64()),
             upkeep: Default::default(),

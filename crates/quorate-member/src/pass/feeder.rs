@@ -104,7 +104,9 @@ pub(super) struct Feeder {
 fn is_fit(request: &Request) -> bool {
     match request {
         Request::Open(_) => true,
-        Request::Pull { again, list, .. } => again.len().max(list.len()) <= MAX_NAMESPACES,
+        Request::Pull { again, list, .. } => {
+            again.len() <= MAX_REPORTS && list.len() <= MAX_NAMESPACES
+        }
         Request::Lookup { ids, expected, .. } => {
             ids.len() <= MAX_ASKED
                 && expected.as_ref().is_none_or(|runs| runs.len() == ids.len().div_ceil(RUN))
@@ -117,6 +119,15 @@ fn is_fit(request: &Request) -> bool {
 /// Receipts and reports are never held back, since other members' writes wait for them to become final.
 fn is_paced(request: &Request) -> bool {
     !matches!(request, Request::Pull { again, list, entries: 0 } if again.is_empty() && list.is_empty())
+}
+
+/// What a request takes of its follower's ration, whatever the reply holds.
+fn names_in(request: &Request, namespaces: &Namespaces) -> u64 {
+    match request {
+        Request::Open(_) => namespaces.len() as u64,
+        Request::Pull { again, list, .. } => (again.len() + list.len()) as u64,
+        _ => 0,
+    }
 }
 
 /// What a reply takes of its follower's ration.
@@ -216,6 +227,7 @@ impl Feeder {
         let mut served = VecDeque::new();
         for (follower, mut queue) in std::mem::take(&mut self.requests) {
             if self.due(follower, &queue[0]) <= cx.now {
+                self.pace.charge(cx.now, follower, names_in(&queue[0], namespaces));
                 let reply = self.serve(cx, namespaces, follower, &mut queue[0])?;
                 if let Poll::Ready((reports, body)) = reply {
                     let (epoch, incarnations) = (cx.view.group().epoch, cx.view.shown());

@@ -35,7 +35,7 @@ mod namespace;
 mod namespaces;
 mod outgoing;
 mod pace;
-mod ration;
+pub(crate) mod ration;
 mod receipts;
 mod settling;
 mod source;

@@ -17,11 +17,11 @@ const VISITS_A_MERGE: u64 = 3;
 const MERGES: u64 = 3;
 
 /// How many keys it counts for to read and send so many writes, which have so many bytes in all.
-pub(super) fn of_writes(count: u64, bytes: u64) -> u64 {
+pub(crate) fn of_writes(count: u64, bytes: u64) -> u64 {
     2 * count + bytes / 1024
 }
 
-pub(super) struct Rations {
+pub(crate) struct Rations {
     /// How many keys a whole ration has, beyond what the store adds.
     least: u64,
     size: u64,
@@ -32,27 +32,27 @@ pub(super) struct Rations {
 }
 
 impl Rations {
-    pub(super) fn new(least: u64) -> Self {
+    pub(crate) fn new(least: u64) -> Self {
         Self { least, size: least, credit: 0, whole_at: BTreeMap::new() }
     }
 
-    pub(super) fn fit(&mut self, now: Micros, Usage { keys, bytes }: Usage) {
+    pub(crate) fn fit(&mut self, now: Micros, Usage { keys, bytes }: Usage) {
         self.size = self.least + MERGES * (VISITS_A_MERGE * keys + of_writes(keys, bytes));
         self.whole_at.retain(|_, at| *at > now + self.credit);
     }
 
     /// Notes live writes, which any peer may have missed.
-    pub(super) fn credit(&mut self, keys: u64) {
+    pub(crate) fn credit(&mut self, keys: u64) {
         self.credit += keys * REFILL;
     }
 
     /// When the peer has any of its ration left.
-    pub(super) fn ready(&self, peer: NodeId) -> Micros {
+    pub(crate) fn ready(&self, peer: NodeId) -> Micros {
         let whole_at = self.whole_at.get(&peer).copied().unwrap_or(0);
         whole_at.saturating_sub(self.credit + self.size * REFILL)
     }
 
-    pub(super) fn spend(&mut self, now: Micros, peer: NodeId, keys: u64) {
+    pub(crate) fn spend(&mut self, now: Micros, peer: NodeId, keys: u64) {
         let whole_at = self.whole_at.entry(peer).or_default();
         *whole_at = (*whole_at).max(now + self.credit) + keys * REFILL;
     }

@@ -1,7 +1,7 @@
 //! What a replica gives the peers that follow it: fences, facts, and the answers of its passes.
 
 use crate::fact_table::Listed;
-use crate::pass::Host;
+use crate::pass::{Host, ration};
 use crate::{Outcome, Replica, SessionId};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Topic;
@@ -79,6 +79,11 @@ impl<S: Storage> Replica<S> {
         let key = self.sessions.get(session).map(|open| open.key);
         let peer = key.and_then(|key| self.state.map.node_with_key(&key));
         let is_peer = peer.is_some();
+        let (now, rations) = (self.now.steady, &mut self.peers.fact_rations);
+        rations.fit(now, self.facts.usage());
+        if peer.is_some_and(|peer| now < rations.ready(peer)) {
+            return Err(Refusal::Overloaded.into());
+        }
         if is_peer && after.is_none() {
             self.tell_drafts(session);
         }
@@ -97,6 +102,10 @@ impl<S: Storage> Replica<S> {
             facts.push(fact.clone());
         };
         drop(listed);
+        if let Some(peer) = peer {
+            let keys = ration::of_writes(facts.len() as u64, bytes as u64);
+            self.peers.fact_rations.spend(now, peer, keys);
+        }
         // A restricted namespace keeps only the revocations of its members.
         for fact in facts.iter().filter(|_| is_peer) {
             if let Topic::Revoked(holder) = fact.topic() {

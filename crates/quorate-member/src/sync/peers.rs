@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::merge::Merge;
 use super::overrides::Overrides;
 use super::report::Report;
+use crate::pass::ration::Rations;
 use crate::{Output, Replica, SessionId};
 use quorate_protocol::allowance::Allowance;
 use quorate_protocol::fact::Topic;
@@ -148,6 +149,8 @@ pub(crate) struct Peers {
     pub(super) neighbour: Option<NodeId>,
     /// When each peer may next fence.
     pub(super) fence_allowed: BTreeMap<NodeId, Micros>,
+    /// What each may take of its facts. Revocations must not wait behind repair, so these are not the passes' rations.
+    pub(super) fact_rations: Rations,
     /// The followers to tell of its next fact, each with its session and the latest that it has been shown.
     pub(super) listeners: BTreeMap<NodeId, (SessionId, Cursor)>,
     clock: u64,
@@ -168,12 +171,13 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(now: Micros, ticket: u64) -> Self {
+    pub(crate) fn new(now: Micros, ticket: u64, least_ration: u64) -> Self {
         Self {
             each: BTreeMap::new(),
             mates: BTreeSet::new(),
             neighbour: None,
             fence_allowed: BTreeMap::new(),
+            fact_rations: Rations::new(least_ration),
             listeners: BTreeMap::new(),
             clock: 0,
             started: now,

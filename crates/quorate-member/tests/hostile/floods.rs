@@ -175,6 +175,38 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
 }
 
 #[test]
+fn a_peer_that_lists_the_facts_without_end_gets_only_its_ration() {
+    let mut group = Group::with(|tuning| tuning.passes.least_ration = 1000);
+    for namespace in 1..=40 {
+        let credential = group.writer(namespace).credential;
+        group.tell(3, Event::PeerReply(group.node(1), Reply::Writer(Box::new(credential))));
+    }
+    let (peer, mut facts) = (group.call(3, group.key(0).public(), None), 0);
+    for request in 0..1000 {
+        group.send(peer, Request::Facts { request, after: None, since: None });
+        for reply in group.replies(peer) {
+            facts += if let Reply::Facts { facts, .. } = reply { facts.len() } else { 0 };
+        }
+    }
+    // Three seconds refill 15,000 facts, and it asks for over 40,000.
+    assert!((10_000..20_000).contains(&facts), "{facts} facts");
+}
+
+#[test]
+#[should_panic(expected = "answers every request")]
+fn known_issue_a_peers_requests_outside_repair_keep_to_no_pace() {
+    let mut group = Group::with(|tuning| tuning.passes.least_ration = 1);
+    let peer = group.call(3, group.key(0).public(), None);
+    let mut answers = 0;
+    for _ in 0..100 {
+        (0..128).for_each(|request| group.send(peer, Request::Status { request }));
+        answers +=
+            group.answers(peer).iter().filter(|it| matches!(it, Reply::Status { .. })).count();
+    }
+    assert!(answers < 100 * 128, "it answers every request of 40,000 a second");
+}
+
+#[test]
 fn a_peer_keeps_only_its_newest_sessions() {
     let mut group = Group::new();
     let callers: Vec<_> = (0..100).map(|_| group.call(3, group.key(0).public(), None)).collect();

@@ -304,11 +304,15 @@ impl Follower {
                     && reports.len() <= MAX_REPORTS
                     && (has_entries || entries == 0 && !page.ends_listing);
                 is_fit.then_some(())?;
-                self.pace.charge(cx.now, node, entries as u64);
+                let keys = entries + reports.len() + page.receipts.len();
+                self.pace.charge(cx.now, node, keys as u64);
                 if !page.receipts.is_empty() {
                     self.busy_until = cx.now + view.settings.lateness;
                 }
                 peer.read_page(cx, namespaces, member, (reports, page), (has_entries, is_fenced));
+                // A peer that has spent its ration is asked at the usual times, whatever more it says that it has.
+                let usual = cx.now + view.period();
+                peer.pull_at = peer.pull_at.max(self.pace.rationed_until(node).min(usual));
             }
             (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;

@@ -46,6 +46,8 @@ pub struct Puppet {
     pub ends_listings: bool,
     /// Whether every page of them has its tops again.
     pub repeats: bool,
+    /// Whether each of its pages is full of its one report, and says that there is more.
+    pub has_endless_reports: bool,
     /// Where they say that they have got to. One that begins there names nothing.
     pub cursor: Option<Cursor>,
     /// How far its pages say that their receipts reach.
@@ -115,7 +117,9 @@ impl Puppet {
                     }
                     (page.ends_listing, page.cursor) = (self.ends_listings, self.cursor);
                 }
-                (report(self), Body::Page(page))
+                page.has_more = self.has_endless_reports;
+                let count = if self.has_endless_reports { MAX_REPORTS - 1 } else { 1 };
+                ((0..count).flat_map(|_| report(self)).collect(), Body::Page(page))
             }
             Request::Lookup { ids, expected, is_for_old_group, .. } => {
                 let show = |state| match state {
@@ -255,6 +259,7 @@ impl Bench {
             lists: true,
             ends_listings: true,
             repeats: false,
+            has_endless_reports: false,
             cursor: None,
             receipted: None,
             replay: None,

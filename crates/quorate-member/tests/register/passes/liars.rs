@@ -80,6 +80,20 @@ fn a_peer_rests_for_each_head_start_that_it_sends() {
     assert!(honest > 250 && liar < 100, "{liar} requests against {honest}");
 }
 
+#[test]
+fn endless_pages_of_true_reports_end_with_their_peers_ration() {
+    let mut bench = Bench::with(0, Settings { least_ration: 10_000, ..Settings::default() });
+    bench.peer(LIAR).has_endless_reports = true;
+    let end = bench.now + 10 * SECOND;
+    while bench.now < end {
+        bench.member.passes.note_clients(bench.now, 0);
+        bench.step();
+    }
+    // The ration and its refill are 110,000 keys.
+    let reports = bench.peer(LIAR).requests.len() * MAX_REPORTS;
+    assert!((100_000..120_000).contains(&reports), "{reports} reports");
+}
+
 /// The liar answers each fetch with its first write, and just soon enough to count as prompt.
 #[test]
 #[should_panic(expected = "holds the keys")]
@@ -172,8 +186,7 @@ fn known_issue_pages_that_never_wait_take_another_followers_share() {
 }
 
 #[test]
-#[should_panic(expected = " listings")]
-fn known_issue_the_namespaces_that_a_follower_names_take_nothing_of_its_ration() {
+fn the_namespaces_that_a_follower_names_count_against_its_ration() {
     let mut bench = followed(Settings { least_ration: 10 * MAX_NAMESPACES as u64, ..quick() });
     let [_, listings] = answered(&mut bench, true, [None, Some(pull(0, MAX_NAMESPACES))]);
     assert!((10..=13).contains(&listings), "{listings} listings");
@@ -181,8 +194,7 @@ fn known_issue_the_namespaces_that_a_follower_names_take_nothing_of_its_ration()
 
 /// The others would go out in pages that never wait.
 #[test]
-#[should_panic(expected = "right: (1, 0)")]
-fn known_issue_a_follower_may_ask_again_for_more_reports_than_a_page_holds() {
+fn a_follower_may_ask_again_for_no_more_reports_than_a_page_holds() {
     let mut bench = followed(quick());
     assert_eq!(bench.ask(pull(MAX_REPORTS, 0)).reports.len(), MAX_REPORTS);
     bench.member.passes.request(NodeId(1), pull(MAX_REPORTS + 1, 0));

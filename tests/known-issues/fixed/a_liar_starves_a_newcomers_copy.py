@@ -28,6 +28,8 @@ if not CONTROL:
 newcomer = Replica(cluster, "s4", cluster.enrol("s4"), None)
 cluster.write_list(["s1", "s2", "s3", "s4"])
 apply = Process(cluster, "apply", "cluster", "apply")
+began = time.monotonic()
 has_copied = eventually(lambda: newcomer.gauge("store_keys") >= KEYS, 30)
 need(apply.child.poll() in (None, 0), f"`cluster apply` failed: {apply.log()}")
-verdict(not has_copied, f"the newcomer has {newcomer.gauge('store_keys'):.0f} of {KEYS} keys")
+keys, seconds = newcomer.gauge("store_keys"), time.monotonic() - began
+verdict(not has_copied, f"the newcomer has {keys:.0f} of {KEYS} keys after {seconds:.1f} s")
