@@ -23,11 +23,10 @@ Independent testers, all models, showed these on the release's programs. The cau
 
 | | Bug | A likely cure |
 |---|---|---|
-| Starving merchant | Beside saturating payments among its customers, a merchant lost 64% of its own where they lost 44%. At 60% of saturation some still failed in bursts, on cores that lost half of their time. On dozens of busy gateways 0.5.0 served 146 of 1,200 a second | With [the changes of routing](where-calls-run.md#a-busy-home) it [serves 637](where-the-time-goes.md#a-national-load-again-0eb798b4). [Bounding the wait for payers](waiting-in-attempts.md#keys-that-rivals-have) did not cure it |
 | Wide reads without homes | Each gateway locks an `MGET`'s busy keys for itself. A quarter to a half of such reads time out, as on 0.5.0. Gateways that can't reach their homes [still lock sooner](bugs/wide-attempts-keep-giving-way.md), which fails more | Lock sooner only while the home can be reached. More passes before the lock also helped |
-| Slow scripts at a home | All callers of one gateway share one connection's workers there. A home [declines only followers](bugs/home-fails-what-its-origin-could-run.md) whose scripts are slow | Give each of an origin's callers workers of its own |
-| Circles | An attempt gives way only at keys where it has lately met a rival, so a first meeting can still wait for a turn to lapse | [Give way](bugs/updates-and-transactions-wait-in-a-circle.md) at every key of a small attempt |
-| Starts and returns | A provider's return failed 251 payments [on 56 machines](where-the-time-goes.md), which was never traced. Cold starts and added groups fail some too. **Only the cold start has a test.** On one machine, six returns of a server that had been stopped for 20 s failed none of the 500 payments a second | A script's first calls [now go home](bugs/first-calls-of-a-script-never-go-home.md). Finding the home still takes a third of the timeout or more |
+| Slow scripts at a home | Each caller [now has its own workers](bugs/home-fails-what-its-origin-could-run.md) there, and no quick call fails. About one in fifteen still takes over 250 ms, which was not traced | Slowness is a habit of a script's source, so a quick call of it waits 100 ms for its trial while it holds its key |
+| Crowded homes | A home [stands aside](bugs/crowded-home-keeps-its-keys.md) only once it has failed writes, returns after a minute, and does not notice a slow processor | Choose homes by their speed |
+| Cold starts | Sixteen gateways at 30 ms need 400 to 700 ms to meet, list themselves and find their home, and [the first payments](bugs/recalled-payments-stay-in-line.md) have only the rest of their timeout. A provider's return failed payments [only on machines that were nearly full](where-the-time-goes.md) | Join the roster at the start, which would let an idle or distant gateway become the home |
 | Slow `DEL`s | Each lock writes its key's old value again, so 120 MiB are sent to every server | [Fewer rounds of reads](bugs/del-of-large-values-is-refused.md#a-del-within-the-limit-times-out) did not cure it. It needs locks that refer to the old value |
 | One stalled namespace | A newcomer adopts a set only once every namespace has merged. [A revoked writer's write on one voter](bugs/unbacked-write-stalls-a-newcomer.md) stalls it while another is down, and so can a liar that it needs | Let only that namespace wait. [A model](one-stalled-namespace.md) shows that to need a new format of the map or the store |
 | Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |

@@ -12,4 +12,5 @@
 **Cost.** A distant gateway with a longer timeout can hold up a hot key for half of the home's timeout, where it could for a quarter. Behind a firewall, the first writes of a burst still wait for half of their timeout.
 
 **Turned down.** Running the distant gateway's writes at their origin at once would hold the key for three of its round trips, which is longer than the near gateways' timeout.
-A home does not decline a slow script on a hot key. One payment that is slow by chance would then send the next ones to their origins, which would take turns with the home. So that case is still open, and `slow_scripts_on_hot_keys_hold_up_a_quick_one.py` shows it.
+A home does not decline a slow script on a hot key. One payment that is slow by chance would then send the next ones to their origins, which would take turns with the home. It gives each of an origin's connections its own workers in place of that.
+Beside ten slow callers on four cores, 7 of 13 quick calls failed before, and none of 108 and 94 after. But 6 and 7 still took over 250 ms, beside 1 of 262 on cold keys. `slow_scripts_on_hot_keys_hold_up_a_quick_one.py` shows that rest, and `each_of_an_origins_connections_has_its_own_workers_while_it_has_a_call` tests the fix.

@@ -15,7 +15,8 @@
 
 The first version of the first test was a random load, which passed without the fix too. It now builds the circle step by step.
 
-**What is left.** A key counts as contested only if the client has met a rival there in the last two seconds, or every waiting attempt would prepare its cold keys again. So a first meeting can still cost 250 ms, and 1 to 2% of the tester's calls took that long. The test is `known_issue_clients_that_have_not_met_wait_in_a_circle`.
+**First meetings.** A key counts as contested only if the client has met a rival there in the last two seconds, or every waiting attempt would prepare its cold keys again. So a first meeting still cost 250 ms, and 1 to 2% of the tester's calls took that long. A client never learns of a rival that waits behind it.
+An attempt now gives way at all of its later keys once it has waited half as many rounds as it has keys, and again whenever that wait has doubled. The test is `clients_that_have_not_met_do_not_wait_in_a_circle`.
 
 **Cost.** An attempt that waits long for one key prepares some others again. Keys with no home still take turns among the gateways, at about a third of the rate that a home gives.
 

@@ -206,10 +206,10 @@ impl Eval {
         &self.invocation.keys
     }
 
-    /// It is `None` for a script that is slow to run or to compile, since a home would do either on a shared thread.
+    /// It is `None` for a script that is slow to compile, since a home would do that on a shared thread.
     pub(crate) fn pack(&self) -> Option<PackedEval> {
         let Invocation { script, keys, arguments, seed } = &self.invocation;
-        (!self.habits.is_slow.get() && !script.was_slow_to_compile()).then(|| PackedEval {
+        (!script.was_slow_to_compile()).then(|| PackedEval {
             source: script.source().clone(),
             keys: keys.clone(),
             arguments: arguments.clone(),

@@ -89,7 +89,7 @@ pub(crate) struct Transaction {
     pub(crate) spares_locks: bool,
     /// In a wave, how large its connection's recent values were. That spares the rounds which would learn it.
     pub(crate) expected_bytes: Option<u32>,
-    /// In a wave, whether smaller waves would have to share its timeout. A home is not told.
+    /// In a wave, whether smaller waves would have to share its timeout.
     pub(crate) has_one_timeout: bool,
     /// Whether it has absorbed an `EXEC`.
     has_exec: bool,

@@ -111,6 +111,21 @@ fn an_attempt_that_all_have_given_up_frees_its_other_keys_while_it_waits_for_one
     world.wait(world.set(&client, "a", (1, None))).unwrap();
 }
 
+/// It has the turn at `a`, and waits for the other key.
+#[test]
+fn an_attempt_leaves_its_turns_as_soon_as_it_is_given_up() {
+    let mut world = World::new();
+    let (client, home) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    world.hold(|key, _| key == id(Space::User, b"hot"));
+    let read =
+        |_: &mut Context, _: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| Poll::Ready(());
+    let (_call, commitment) = client.transact_revocably(world.deadline(), declare("hot a"), read);
+    world.pass(10 * MILLISECOND);
+    assert!(commitment.give_up().is_some());
+    let (ended, rounds) = world.count_rounds(world.set(&home, "a", (1, None)));
+    assert!(ended.is_ok() && rounds < 10, "{rounds}");
+}
+
 /// Some of these timeouts pass between an attempt's locks and its commit.
 #[test]
 fn callers_that_keep_giving_up_do_not_starve_one_that_waits() {

@@ -143,6 +143,30 @@ fn a_merchants_payments_go_on_when_other_traffic_slows_the_rounds() {
     assert!(quick == 1200 && slow >= 1000, "{quick} and {slow}");
 }
 
+/// The cluster can finish five payments in each round, and ten are sent. One of those is the merchant's. The client
+/// needs some seconds to learn how little the cluster does.
+#[test]
+fn a_merchant_loses_no_payment_while_others_overload_its_client() {
+    let mut world = World::new();
+    world.round_trip = 5 * MILLISECOND;
+    let (client, room) = (world.client(true, PATIENCE), limit(&mut world));
+    let (mut sales, mut gifts) = (Vec::new(), Vec::new());
+    for round in 0..1400 {
+        sales.push((round, world.set(&client, &format!("shop p{round}"), (1, None))));
+        let gift =
+            |it| (round, world.set(&client, &format!("a{round}/{it} b{round}/{it}"), (1, None)));
+        gifts.extend((0..9).map(gift));
+        room.set(20);
+        world.pass(world.round_trip);
+    }
+    world.heal();
+    let [sales, gifts] = [sales, gifts].map(|calls| {
+        let late = calls.into_iter().filter(|(round, _)| *round >= 700);
+        Vec::from_iter(late.filter_map(|(round, call)| world.wait(call).err().map(|_| round)))
+    });
+    assert!(sales.is_empty() && gifts.len() > 1500, "{sales:?} failed, and {} others", gifts.len());
+}
+
 #[test]
 fn a_transaction_with_priority_passes_a_crowd_that_is_refused() {
     let mut world = World::new();

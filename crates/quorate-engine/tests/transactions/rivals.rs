@@ -147,8 +147,7 @@ fn updates_and_transactions_of_one_key_do_not_wait_in_a_circle() {
 }
 
 #[test]
-#[should_panic(expected = "they waited for a turn to lapse")]
-fn known_issue_clients_that_have_not_met_wait_in_a_circle() {
+fn clients_that_have_not_met_do_not_wait_in_a_circle() {
     assert!(rounds_of_a_circle(false) < 50, "they waited for a turn to lapse");
 }
 

@@ -77,6 +77,7 @@ impl Agent {
             scripts: self.scripts.clone(),
             account,
             origin: rand::random(),
+            workers: Default::default(),
         };
         let (mut jobs, mut unknown) = (FuturesUnordered::new(), Vec::new());
         // Who waits for the answer to each question, and the tick at which that was asked.

@@ -25,6 +25,7 @@ use crate::guest::Proposal;
 use crate::judge::{Caller, Judge};
 use crate::order::Cutoffs;
 use crate::outcome::{Failure, NO_ROOM, OVERDUE, Outcome, size};
+use crate::scripts::Eval;
 use crate::snapshot::AtHome;
 use crate::store::Operation;
 use crate::transact::{self};
@@ -113,7 +114,7 @@ impl Errand {
                 Ok(self.read(homes.clone()).boxed())
             }
             (None, Operation::Call(Call::Transact(it), _)) if it.may_write() || it.locks() => {
-                Ok(self.stay(homes.clone(), latest).boxed())
+                Ok(self.stay(homes.clone(), latest))
             }
             _ => Err(self),
         }
@@ -142,7 +143,15 @@ impl Errand {
 
     /// Runs a transaction here, and recalls it if it waits for a key that has turned out to have a home. The
     /// first transactions of a crowd would otherwise take turns until their timeouts.
-    async fn stay(mut self, homes: Arc<Homes>, latest: Instant) -> Result<Found, Self> {
+    fn stay(self, homes: Arc<Homes>, latest: Instant) -> BoxFuture<'static, Result<Found, Self>> {
+        self.run_until_recalled(homes, latest).boxed()
+    }
+
+    async fn run_until_recalled(
+        mut self,
+        homes: Arc<Homes>,
+        latest: Instant,
+    ) -> Result<Found, Self> {
         let Operation::Call(Call::Transact(transaction), room) = &self.operation else {
             return Err(self);
         };
@@ -158,8 +167,11 @@ impl Errand {
         ));
         let (timeout, mut moved) = (homes.settings.timeout, None);
         while moved.is_none() && Instant::now() + timeout / 3 < self.deadline {
-            if let Ok(found) = timeout_at(Instant::now() + timeout / 8, &mut run).await {
-                return Ok(found);
+            // All leave together once there is a way, or those that were left would take the next place in the key's line.
+            tokio::select! {
+                biased;
+                found = &mut run => return Ok(found),
+                _ = timeout_at(Instant::now() + timeout / 8, homes.linked.notified()) => {}
             }
             moved = self.route(&homes).filter(|route| route.hot.is_some() && self.can_go_home());
         }
@@ -211,7 +223,10 @@ impl Errand {
                 let (must_write, reading) = (batch.must_write, batch.reading);
                 (Work::Update { key, items, must_write, reading }, &batch.judge, batch.room())
             }
-            Operation::Call(Call::Transact(it), room) => {
+            // A slow script with a hot key goes too, or one slow run would give that key a second home.
+            Operation::Call(Call::Transact(it), room)
+                if hot.is_some() || !it.scripts().any(Eval::is_slow) =>
+            {
                 (Work::Transact(it.pack()?), it.judge(), room.another())
             }
             _ => return None,
@@ -290,9 +305,15 @@ impl Errand {
             }
             match self.route(&homes).and_then(|route| self.set_out(&homes, route, latest)) {
                 Some(next) => trip = next,
+                // The gateways that it knows of may all have died, and the next have yet to list themselves.
+                None if self.is_writing_transaction() => return self.stay(homes, latest).await,
                 None => return Err(self),
             }
         }
+    }
+
+    fn is_writing_transaction(&self) -> bool {
+        matches!(&self.operation, Operation::Call(Call::Transact(it), _) if it.may_write() && !it.may_update())
     }
 
     fn must_resolve(&self) -> bool {

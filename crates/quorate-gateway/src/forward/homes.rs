@@ -29,7 +29,7 @@ use super::hot::{HotKeys, Kind};
 use super::link::{Link, Peer, Place};
 use super::patience::Patience;
 use super::resolver::Resolver;
-use super::share::{Share, Sharer};
+use super::share::{Share, Sharer, Times};
 use super::{Settings, roster};
 use crate::clients::Clients;
 
@@ -59,6 +59,8 @@ pub(crate) struct Homes {
     /// Whether it looks for homes when it meets a rival.
     is_enabled: AtomicBool,
     met_rival: Notify,
+    /// Tells the transactions that wait here that a link has come up.
+    pub(super) linked: Notify,
     hosts_transactions: AtomicBool,
     /// What it has last told its origins.
     pub(super) share: watch::Sender<Share>,
@@ -199,6 +201,7 @@ impl Homes {
             others,
             is_enabled: false.into(),
             met_rival,
+            linked: Notify::new(),
             hosts_transactions,
             share,
             resolver,
@@ -274,6 +277,11 @@ impl Homes {
         });
     }
 
+    /// Notes that it has lacked the time for another gateway's write of a hot key.
+    pub(super) fn note_failure(&self) {
+        self.state().sharer.has_failed = true;
+    }
+
     /// Takes in the keys that the gateway at the end of a `link` has announced.
     pub(super) fn take_news(&self, link: &Arc<Link>, keys: &[Id]) {
         let now = Instant::now();
@@ -338,7 +346,8 @@ impl Homes {
         let mut ticks = self.settings.ticks();
         loop {
             ticks.tick().await;
-            let awake = self.settings.client().time_awake();
+            let client = self.settings.client();
+            let times = Times { awake: client.time_awake(), cpu: client.cpu_time() };
             let map = self.settings.clients.borrow().newest_map();
             let (State { sharer, routes, .. }, now) = (&mut *self.state(), Instant::now());
             // Gateways that went by different maps would contend for the keys that have moved.
@@ -346,7 +355,8 @@ impl Homes {
             self.resolver.review(now);
             sharer.beat(now);
             if sharer.is_review_due(now) {
-                sharer.review(now, awake);
+                let heir = || routes.as_ref()?.home(Target::Transactions, None, Share::NONE);
+                sharer.review(now, times, || heir().filter(|link| link.is_answering())?.want());
             }
             let share = sharer.share(now);
             self.share.send_if_modified(|told| std::mem::replace(told, share) != share);

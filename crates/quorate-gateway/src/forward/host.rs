@@ -1,13 +1,15 @@
 //! Runs an origin's jobs at a home. Each write waits for its consent.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use quorate_client::{
     Annotated, Cause, Client, Content, Declared, Error, Id, Kind, Pager, Rewrite, Times,
 };
 use quorate_commands::Pages;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::{Finish, Homes, Job, MAX_FORWARDED, MAX_UPDATED, Work, checks, hot};
@@ -17,6 +19,7 @@ use crate::call::run_transaction;
 use crate::found::Done;
 use crate::guest::{Guest, Questions};
 use crate::judge::Judge;
+use crate::limits::WORKERS;
 use crate::outcome::{Failure, Outcome, size};
 use crate::reading::Reading;
 use crate::resources::Resources;
@@ -36,6 +39,25 @@ pub(super) struct Host {
     pub(super) account: Account,
     /// Tells it from the other origins.
     pub(super) origin: u64,
+    pub(super) workers: Workers,
+}
+
+/// The [workers](Resources::workers) of each of an origin's connections that has a call here.
+#[derive(Default)]
+pub(super) struct Workers(Mutex<HashMap<u32, Weak<Semaphore>>>);
+
+impl Workers {
+    fn of(&self, connection: u32) -> Arc<Semaphore> {
+        let all = &mut *self.0.lock().expect("never poisoned");
+        if all.len() == all.capacity() {
+            all.retain(|_, workers| workers.strong_count() > 0);
+            all.reserve(all.len());
+        }
+        let known = all.entry(connection).or_default();
+        let workers = known.upgrade().unwrap_or_else(|| Semaphore::new(WORKERS).into());
+        *known = Arc::downgrade(&workers);
+        workers
+    }
 }
 
 impl Proposed for Vec<Outcome> {
@@ -71,7 +93,11 @@ impl Host {
             return Finish::Failed(Error::from(Cause::Overloaded).into());
         }
         let guest = Guest::new(number, caller, questions);
-        let ended = self.write((work, hot), Judge::Guest(guest.clone()), deadline).await;
+        let judge = (Judge::Guest(guest.clone()), caller.source.connection);
+        let ended = self.write((work, hot), judge, deadline).await;
+        if hot.is_some() && ended.as_ref().is_err_and(|it| it.is_overload || it.is_timeout) {
+            self.homes.note_failure();
+        }
         match ended {
             _ if guest.has_written() => Finish::Committed,
             Err(failure) if failure.outcome_unknown => Finish::Unknown,
@@ -86,7 +112,7 @@ impl Host {
     async fn write(
         &self,
         (work, hot): (Work, Option<Id>),
-        judge: Judge,
+        (judge, connection): (Judge, u32),
         deadline: Instant,
     ) -> Result<Vec<Outcome>, Failure> {
         let mut room = self.account.reservation();
@@ -103,7 +129,7 @@ impl Host {
         };
         let Some(transaction) = packed.unpack(&self.scripts, judge) else { return Ok(Vec::new()) };
         self.homes.host((transaction.keys(), hot::Kind::of(&transaction)), (self.origin, hot));
-        // A follower's origin has a set of workers for each caller, and here all of its callers share one.
+        // A follower gains little here, and its origin has cores of its own.
         if hot.is_none() && transaction.scripts().any(|eval| eval.habits.is_slow.get()) {
             return Ok(Vec::new());
         }
@@ -111,7 +137,9 @@ impl Host {
             room.clear();
             bytes <= MAX_FORWARDED && room.grow(bytes, true)
         };
-        match run_transaction(transaction, &self.resources, deadline, Box::new(fits)).await? {
+        let resources =
+            Resources { workers: self.workers.of(connection), ..self.resources.clone() };
+        match run_transaction(transaction, &resources, deadline, Box::new(fits)).await? {
             Done::Reply(reply) => Ok(vec![Ok(reply)]),
             _ => Ok(Vec::new()),
         }
@@ -199,4 +227,12 @@ async fn update_list(
     )
     .await?;
     Ok(replies.expect("it watches no key"))
+}
+
+#[test]
+fn each_of_an_origins_connections_has_its_own_workers_while_it_has_a_call() {
+    let workers = Workers::default();
+    let first = workers.of(0);
+    assert!((1..1000).all(|connection| !Arc::ptr_eq(&workers.of(connection), &first)));
+    assert!(Arc::ptr_eq(&workers.of(0), &first) && workers.0.lock().unwrap().len() < 100);
 }

@@ -356,6 +356,7 @@ impl Keeper {
                 link.has_been_up.store(true, Relaxed);
                 let before = std::mem::replace(&mut link.state().phase, Phase::Up);
                 link.links_up.inc_by((before != Phase::Up).into());
+                home.iter().for_each(|(_, homes)| homes.linked.notify_waiters());
                 self.is_logged = false;
             }
             Response::Ended(id, ending) => {

@@ -3,6 +3,7 @@
 //! It tells its origins, and routes its own writes by the same word, so all agree within a round trip. What it leaves
 //! goes to the next gateways. It takes nothing while it stops, or works off what has queued while it was paused, and fewer
 //! followers while its client's thread is nearly full. It keeps all hot keys then, since two homes would take turns at them.
+//! If it fails writes while that thread mostly waits for a core, it *stands aside* for a gateway that has room.
 
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ use tokio::time::Instant;
 
 /// After a pause it rests for as long again and this much more, up to a limit.
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+/// For how long it stands aside. Only a load shows whether its cores are still crowded, and that may fail writes again.
+const ASIDE: Duration = Duration::from_secs(60);
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// It leaves followers while its client's thread is awake for more of the time than this, and takes them back below that.
 /// A thread that has to wait for its core never shows so much CPU time.
@@ -48,30 +51,40 @@ impl Share {
     }
 }
 
+/// For how long a client's thread has been awake, and for how much of that it has had a core.
+#[derive(Clone, Copy)]
+pub(super) struct Times {
+    pub(super) awake: Duration,
+    pub(super) cpu: Duration,
+}
+
 /// Works out a gateway's own share.
+#[derive(Default)]
 pub(super) struct Sharer {
     share: Share,
     /// A gap between two beats that is longer than this is a pause.
     longest_gap: Duration,
     beat: Option<Instant>,
     rests_until: Option<Instant>,
+    aside_until: Option<Instant>,
     is_stopping: bool,
-    /// When it last looked at its client's time awake, and what that was.
-    reviewed: Option<(Instant, Duration)>,
-    /// Whether it has run a follower for another gateway since then.
+    /// When it last looked at its client's times, and what those were.
+    reviewed: Option<(Instant, Times)>,
+    /// Whether it has since run a follower for another gateway, and whether it has lacked the time for a hot key's write.
     pub(super) has_followers: bool,
+    pub(super) has_failed: bool,
 }
 
 impl Sharer {
     pub(super) fn new(longest_gap: Duration) -> Self {
-        let (share, beat, rests_until, is_stopping, reviewed, has_followers) = Default::default();
-        Self { share, longest_gap, beat, rests_until, is_stopping, reviewed, has_followers }
+        Self { longest_gap, ..Self::default() }
     }
 
     /// A pause counts before the next beat has shown it, since the commands that have waited come at once.
     pub(super) fn share(&self, now: Instant) -> Share {
         let is_paused = self.beat.is_some_and(|at| now > at + self.longest_gap);
-        let rests = self.is_stopping || is_paused || Some(now) < self.rests_until;
+        let rests =
+            self.is_stopping || is_paused || Some(now) < self.rests_until.max(self.aside_until);
         if rests { Share::NONE } else { self.share }
     }
 
@@ -91,10 +104,22 @@ impl Sharer {
         self.reviewed.is_none_or(|(at, _)| at + REVIEW_EVERY <= now)
     }
 
-    pub(super) fn review(&mut self, now: Instant, awake: Duration) {
-        let Some((at, before)) = self.reviewed.replace((now, awake)) else { return };
-        let (load, old) =
-            (awake.saturating_sub(before).div_duration_f32(now - at), self.share.part);
+    /// `heir` gives the share of the gateway that would be the home in its place, if one answers.
+    pub(super) fn review(&mut self, now: Instant, times: Times, heir: impl Fn() -> Option<Share>) {
+        let Some((at, before)) = self.reviewed.replace((now, times)) else { return };
+        let (awake, cpu) =
+            (times.awake.saturating_sub(before.awake), times.cpu.saturating_sub(before.cpu));
+        let (load, old) = (awake.div_duration_f32(now - at), self.share.part);
+        let is_crowded = std::mem::take(&mut self.has_failed) && load > BUSY.0 && cpu < awake / 2;
+        if Some(now) < self.aside_until {
+            // A slow home is far better than none.
+            self.aside_until.take_if(|_| heir().is_none());
+        } else if is_crowded && heir() == Some(Share::ALL) {
+            tracing::warn!(
+                "leaving hot keys to other gateways, since this one has to wait for its cores"
+            );
+            self.aside_until = Some(now + ASIDE);
+        }
         self.share.part = match std::mem::take(&mut self.has_followers) {
             true if load > BUSY.0 => old.div_ceil(2),
             _ if load < BUSY.1 => {
@@ -110,6 +135,10 @@ mod tests {
     use super::*;
 
     const TICK: Duration = Duration::from_millis(50);
+
+    fn computing(awake: Duration) -> Times {
+        Times { awake, cpu: awake }
+    }
 
     fn key(number: u128) -> Id {
         Id(number.wrapping_mul(0x2545_f491_4f6c_dd1d_9e37_79b9_7f4a_7c15).to_le_bytes())
@@ -135,10 +164,31 @@ mod tests {
             let (mut sharer, start) = (Sharer::new(TICK), Instant::now());
             for time in (0..20).map(|review| review * REVIEW_EVERY) {
                 sharer.has_followers = has_followers;
-                sharer.review(start + time, time * percent / 100);
+                sharer.review(start + time, computing(time * percent / 100), || None);
             }
             assert_eq!(sharer.share(start).part, part);
         }
+    }
+
+    #[test]
+    fn a_home_that_fails_writes_on_a_crowded_core_stands_aside_while_another_takes_them() {
+        let (free, busy) = (Some(Share::ALL), Some(Share { part: 9, kept: None }));
+        let are_aside = |(has_failed, cpu_percent), heirs: [Option<Share>; 3]| {
+            let (mut sharer, start) = (Sharer::new(TICK), Instant::now());
+            sharer.review(start, computing(Duration::ZERO), || None);
+            let mut awake = Duration::ZERO;
+            heirs.map(|heir| {
+                (awake, sharer.has_failed) = (awake + REVIEW_EVERY, has_failed);
+                let times = Times { awake, cpu: awake * cpu_percent / 100 };
+                sharer.review(start + awake, times, || heir);
+                assert_eq!(sharer.share(start + awake + ASIDE), Share::ALL);
+                sharer.share(start + awake) == Share::NONE
+            })
+        };
+        assert_eq!(are_aside((true, 25), [free, busy, None]), [true, true, false]);
+        assert_eq!(are_aside((true, 25), [None, busy, free]), [false, false, true]);
+        assert_eq!(are_aside((false, 25), [free; 3]), [false; 3]);
+        assert_eq!(are_aside((true, 90), [free; 3]), [false; 3]);
     }
 
     /// The writes would fill two cores, and a fifth of them have hot keys.
@@ -151,7 +201,7 @@ mod tests {
             let load = demand * (0.2 + 0.8 * taken);
             awake += REVIEW_EVERY.mul_f32(load.min(1.0));
             sharer.has_followers = true;
-            sharer.review(now, awake);
+            sharer.review(now, computing(awake), || None);
             (load, share)
         };
         let busy = Vec::from_iter((0..20).map(|number| review(number, 2.0)));

@@ -39,7 +39,7 @@ impl Reach {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Source {
     pub(super) gateway: u32,
-    pub(super) connection: u32,
+    pub(crate) connection: u32,
 }
 
 /// A command as it is about to take effect.

@@ -22,7 +22,8 @@ pub(crate) struct Packed {
     received: Received,
     is_bare: bool,
     is_merged: bool,
-    has_looked: bool,
+    /// Whether it has looked if it is a pop, and whether it has one timeout if it is a wave. A home of 0.5.0 ignores the latter.
+    flag: bool,
     expected_bytes: Option<u32>,
 }
 
@@ -44,7 +45,7 @@ impl<S> Command<S> {
 }
 
 impl Transaction {
-    /// It is `None` for one that must run here: a script that may stray needs its connection's lanes, a slow script would
+    /// It is `None` for one that must run here: a script that may stray needs its connection's lanes, one that is slow to compile would
     /// hold up the home, and one that locks nothing gains nothing there. Nor could a home that runs out of
     /// time say which of many keys it has settled.
     pub(crate) fn pack(&self) -> Option<Packed> {
@@ -63,7 +64,7 @@ impl Transaction {
             received: self.order.as_ref()?.1,
             is_bare: self.is_bare,
             is_merged: self.is_merged,
-            has_looked: self.has_looked,
+            flag: if self.is_merged { self.has_one_timeout } else { self.has_looked },
             expected_bytes: self.expected_bytes,
         })
     }
@@ -80,7 +81,7 @@ impl Packed {
             received,
             is_bare,
             is_merged,
-            has_looked,
+            flag,
             expected_bytes,
         } = self;
         let key =
@@ -95,7 +96,8 @@ impl Packed {
             reading,
             is_bare,
             is_merged,
-            has_looked,
+            has_looked: flag && !is_merged,
+            has_one_timeout: flag && is_merged,
             expected_bytes,
             ..Transaction::default()
         })
@@ -120,4 +122,20 @@ fn a_scripts_first_call_can_go_home_once_it_has_written_only_its_own_keys() {
         transaction.pack().is_some()
     });
     assert_eq!(verdicts, [false, true, false]);
+}
+
+#[test]
+fn a_wave_may_hold_as_much_at_a_home_as_at_its_origin() {
+    let words = ["incr", "a"].map(bytes::Bytes::from);
+    let command = quorate_commands::parse(&words, 0).unwrap();
+    let mut wave = Transaction::for_merging(false, usize::MAX);
+    assert!(wave.absorb(&Transaction::bare(&command.keys, command.effect).unwrap()));
+    let questions = tokio::sync::mpsc::unbounded_channel().0;
+    let judge = Judge::Guest(crate::guest::Guest::new(0, crate::order::Write::SAMPLE, questions));
+    wave.order = Some((judge.clone(), Received::default()));
+    for has_one_timeout in [false, true] {
+        wave.has_one_timeout = has_one_timeout;
+        let hosted = wave.pack().unwrap().unpack(&Scripts::default(), judge.clone()).unwrap();
+        assert_eq!(hosted.max_held(), wave.max_held());
+    }
 }

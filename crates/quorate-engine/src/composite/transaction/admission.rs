@@ -2,6 +2,9 @@
 //!
 //! Each takes a *place* for each of its keys until it ends, but at most half of all places. The others wait in order with no entry or
 //! promise, and are refused once they could no longer finish.
+//!
+//! Those that find one of their keys taken have a *pool* of places to themselves. They wait for that key anyway, and then
+//! share an attempt. In one queue with the others they would wait twice, and so be the first to fail.
 
 use std::collections::VecDeque;
 
@@ -9,13 +12,13 @@ use futures_channel::oneshot;
 use futures_util::future::{Either, select};
 
 use super::Commitment;
-use super::scheduler::MAX_MERGED_KEYS;
+use super::scheduler::{Claim, MAX_MERGED_KEYS};
 use crate::client::Cause;
 use crate::composite::executor::Handle;
 use crate::error::Error;
 use quorate_protocol::time::Micros;
 
-/// How many places there are at least, at first, and at most.
+/// How many places a pool has at least, at first, and at most.
 const MIN_PLACES: usize = 512;
 const FIRST_PLACES: usize = 2048;
 const MAX_PLACES: usize = 1 << 15;
@@ -36,10 +39,32 @@ struct Waiter {
     admitted: oneshot::Sender<()>,
 }
 
-pub(super) struct Admission {
+struct Pool {
     places: usize,
     taken: usize,
     queue: VecDeque<Waiter>,
+}
+
+impl Pool {
+    /// Transactions that `are_divisible` may always fill one attempt, since their callers make them smaller while they are slow.
+    fn limit(&self, are_divisible: bool) -> usize {
+        self.places.max(if are_divisible { MAX_MERGED_KEYS } else { 0 })
+    }
+
+    fn is_full(&self, are_divisible: bool) -> bool {
+        self.taken >= self.limit(are_divisible)
+    }
+
+    fn shrink(&mut self, places: usize) {
+        self.places = self.places.saturating_sub(places.div_ceil(2)).max(MIN_PLACES);
+    }
+}
+
+/// One for each pool: that of the transactions whose keys were free, and that of the others.
+pub(super) type ByPool<T> = [T; 2];
+
+pub(super) struct Admission {
+    pools: ByPool<Pool>,
     /// The time from an attempt's intents to its commit, in which it waits for nothing but the cluster:
     /// with no load, and lately.
     unloaded: Micros,
@@ -53,17 +78,13 @@ pub(super) struct Admission {
 
 impl Admission {
     pub(super) fn new(slack: Micros) -> Self {
-        let (taken, queue, usual, ended, resumed) = Default::default();
-        Self {
-            places: FIRST_PLACES,
-            taken,
-            queue,
-            unloaded: Micros::MAX,
-            usual,
-            ended,
-            resumed,
-            slack,
-        }
+        // The members of a hot key's next attempt wait beside those of the one that runs.
+        let pools = [FIRST_PLACES, 2 * FIRST_PLACES].map(|places| Pool {
+            places,
+            taken: 0,
+            queue: [].into(),
+        });
+        Self { pools, unloaded: Micros::MAX, usual: 0, ended: 0, resumed: 0, slack }
     }
 
     /// Whether a transaction has waited so long that it might be cut off in its commit.
@@ -84,14 +105,14 @@ impl Admission {
 
     /// Whether so little runs that it can't be what slows an attempt.
     pub(super) fn is_unloaded(&self) -> bool {
-        self.taken <= MIN_PLACES / 8
+        self.pools.iter().map(|pool| pool.taken).sum::<usize>() <= MIN_PLACES / 8
     }
 
     /// Notes the time from an attempt's intents to its end. Its members had so many `places`, so there are
     /// twice or half as many once all have been used.
     pub(super) fn time(
         &mut self,
-        places: usize,
+        places: ByPool<usize>,
         (began, duration): (Micros, Micros),
         (was_unloaded, may_grow): (bool, bool),
     ) {
@@ -107,42 +128,37 @@ impl Admission {
         }
         let is_unloaded = was_unloaded && self.is_unloaded();
         self.unloaded = if is_unloaded { duration } else { self.unloaded.min(duration) };
-        // A hot key takes one attempt at a time, so fewer places would lower its rate and shorten no queue.
-        let is_bound_by_key = 4 * places >= self.places && duration < 3 * self.slack;
-        if self.is_slow(duration) && !is_bound_by_key {
-            self.shrink(places);
-        } else if may_grow && !self.queue.is_empty() {
-            self.places = (self.places + places).min(MAX_PLACES);
+        let (is_slow, all) = (self.is_slow(duration), places.iter().sum::<usize>());
+        for (pool, places) in self.pools.iter_mut().zip(places) {
+            // A hot key takes one attempt at a time, so fewer places would lower its rate and shorten no queue.
+            let is_bound_by_key = 4 * all >= pool.places && duration < 3 * self.slack;
+            if is_slow && !is_bound_by_key {
+                pool.shrink(places);
+            } else if may_grow && !pool.queue.is_empty() {
+                pool.places = (pool.places + places).min(MAX_PLACES);
+            }
         }
     }
 
     /// Notes that an attempt with so many `places` was too slow.
-    pub(super) fn shrink(&mut self, places: usize) {
-        self.places = self.places.saturating_sub(places.div_ceil(2)).max(MIN_PLACES);
-    }
-
-    /// Transactions that `are_divisible` may always fill one attempt, since their callers make them smaller while they are slow.
-    fn limit(&self, are_divisible: bool) -> usize {
-        self.places.max(if are_divisible { MAX_MERGED_KEYS } else { 0 })
-    }
-
-    fn is_full(&self, are_divisible: bool) -> bool {
-        self.taken >= self.limit(are_divisible)
+    pub(super) fn shrink(&mut self, places: ByPool<usize>) {
+        self.pools.iter_mut().zip(places).for_each(|(pool, places)| pool.shrink(places));
     }
 
     /// If a crowd `waits_for_keys`, whoever is let in may first wait for another attempt.
-    fn advance(&mut self, now: Micros, waits_for_keys: bool) {
+    fn advance(&mut self, pool: usize, now: Micros, waits_for_keys: bool) {
         // In a standing queue every place would go to one with no time to spare, and a hiccup cut them all off.
-        let has_fresh = self.queue.back().is_some_and(|last| !self.lacks(2, last.term, now));
-        while let Some(next) = self.queue.front() {
+        let has_fresh =
+            self.pools[pool].queue.back().is_some_and(|last| !self.lacks(2, last.term, now));
+        while let Some(next) = self.pools[pool].queue.front() {
             let is_refused = self.lacks(1 + u64::from(has_fresh || waits_for_keys), next.term, now)
                 || next.commitment.is_given_up();
-            if !is_refused && self.is_full(next.is_divisible) {
+            if !is_refused && self.pools[pool].is_full(next.is_divisible) {
                 return;
             }
-            let next = self.queue.pop_front().expect("it has a front");
+            let next = self.pools[pool].queue.pop_front().expect("it has a front");
             if !is_refused && next.admitted.send(()).is_ok() {
-                self.taken += next.places;
+                self.pools[pool].taken += next.places;
             }
         }
     }
@@ -151,36 +167,40 @@ impl Admission {
 /// A transaction's places.
 pub(super) struct Places {
     handle: Handle,
+    pub(super) pool: usize,
     count: usize,
 }
 
 impl Places {
     pub(super) async fn take(
         handle: &Handle,
-        keys: usize,
+        claims: &[Claim],
         term: Term,
         commitment: &Commitment,
     ) -> Result<Self, Error> {
         let is_divisible = handle.terms.is_divisible;
+        // Waves meet at other keys each time, so they would fill both pools.
+        let pool = usize::from(!is_divisible && handle.with(|it| it.scheduler.must_wait(claims)));
         // A wide transaction leaves room for others beside it.
-        let count = keys.min(handle.with(|it| it.admission.limit(is_divisible)) / 2);
-        let has_room = |it: &Admission| it.queue.is_empty() && !it.is_full(is_divisible);
-        if handle.terms.has_priority || handle.with(|it| has_room(&it.admission)) {
-            handle.with(|it| it.admission.taken += count);
-            return Ok(Self { handle: handle.clone(), count });
+        let count =
+            claims.len().min(handle.with(|it| it.admission.pools[pool].limit(is_divisible)) / 2);
+        let has_room = |it: &Pool| it.queue.is_empty() && !it.is_full(is_divisible);
+        if handle.terms.has_priority || handle.with(|it| has_room(&it.admission.pools[pool])) {
+            handle.with(|it| it.admission.pools[pool].taken += count);
+            return Ok(Self { handle: handle.clone(), pool, count });
         }
         let (admitted, admission) = oneshot::channel();
         commitment.queue();
         handle.with(|it| {
             let commitment = commitment.clone();
-            it.admission.queue.push_back(Waiter {
+            it.admission.pools[pool].queue.push_back(Waiter {
                 places: count,
                 is_divisible,
                 term,
                 commitment,
                 admitted,
             });
-            it.admission.advance(handle.now().steady, it.scheduler.has_crowd());
+            it.admission.advance(pool, handle.now().steady, it.scheduler.has_crowd());
         });
         let Either::Left((Ok(()), _)) = select(admission, handle.sleep_until(term.deadline)).await
         else {
@@ -192,15 +212,15 @@ impl Places {
             return Err(Cause::Overloaded.into());
         };
         commitment.reopen();
-        Ok(Self { handle: handle.clone(), count })
+        Ok(Self { handle: handle.clone(), pool, count })
     }
 }
 
 impl Drop for Places {
     fn drop(&mut self) {
         self.handle.with(|it| {
-            it.admission.taken -= self.count;
-            it.admission.advance(self.handle.now().steady, it.scheduler.has_crowd());
+            it.admission.pools[self.pool].taken -= self.count;
+            it.admission.advance(self.pool, self.handle.now().steady, it.scheduler.has_crowd());
         });
     }
 }
@@ -214,7 +234,7 @@ mod tests {
     fn one_stall_gets_no_transaction_refused_but_lasting_slowness_does() {
         let (mut admission, mut now) = (Admission::new(125 * MS), 0);
         let mut refuses_after = |duration: Micros| {
-            (0..50).for_each(|_| admission.time(5, (now, duration), (false, true)));
+            (0..50).for_each(|_| admission.time([5, 0], (now, duration), (false, true)));
             now += duration;
             admission.is_too_late(Term { began: now, deadline: now + 1500 * MS }, now + 800 * MS)
         };

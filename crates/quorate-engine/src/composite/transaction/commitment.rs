@@ -1,6 +1,9 @@
 //! Lets a caller on any thread stop waiting for a transaction, and know whether that may have committed.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Context;
+
+use futures_util::task::AtomicWaker;
 
 use crate::client::Cause;
 use crate::composite::{Consent, Effect};
@@ -23,7 +26,8 @@ enum Stage {
 /// How far a transaction has come, as its caller and its attempts agree.
 #[derive(Clone, Default)]
 pub struct Commitment {
-    stage: Arc<Mutex<Stage>>,
+    /// With the attempt that is told if it is given up.
+    stage: Arc<(Mutex<Stage>, AtomicWaker)>,
     consent: Option<Consent>,
 }
 
@@ -53,11 +57,19 @@ impl Commitment {
             Stage::Answered | Stage::GivenUp => return None,
         };
         *stage = Stage::GivenUp;
+        drop(stage);
+        self.stage.1.wake();
         Some(error)
     }
 
     pub(super) fn is_given_up(&self) -> bool {
         *self.stage() == Stage::GivenUp
+    }
+
+    /// Whether it is not given up. The task is woken once it is.
+    pub(super) fn is_awaited(&self, context: &Context) -> bool {
+        self.stage.1.register(context.waker());
+        !self.is_given_up()
     }
 
     pub(super) fn queue(&self) {
@@ -89,6 +101,6 @@ impl Commitment {
     }
 
     fn stage(&self) -> MutexGuard<'_, Stage> {
-        self.stage.lock().expect("nothing panics while it is held")
+        self.stage.0.lock().expect("nothing panics while it is held")
     }
 }

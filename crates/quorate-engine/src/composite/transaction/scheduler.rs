@@ -164,6 +164,8 @@ pub(super) struct Member {
     pub(super) function: Rc<RefCell<dyn Function>>,
     pub(super) terms: Terms,
     pub(super) term: Term,
+    /// The pool that its places come from.
+    pub(super) pool: usize,
     pub(super) seniority: Seniority,
     pub(super) cohort: Cohort,
     /// The deadline of the attempt that it is in, if any.
@@ -252,6 +254,11 @@ impl Scheduler {
 
     fn is_free(&self, id: Id) -> bool {
         !self.taken.contains_key(&id) && !self.wanted.contains_key(&id)
+    }
+
+    /// Whether a transaction with these claims would have to wait for a key.
+    pub(super) fn must_wait(&self, claims: &[Claim]) -> bool {
+        claims.iter().any(|claim| claim.locks && !self.is_free(claim.id))
     }
 
     /// Whether so many wait for keys that more would only wait longer, until they were too late.
@@ -452,7 +459,7 @@ pub(super) async fn submit(
     }
     let term @ Term { began, deadline } =
         Term { began: handle.now().steady, deadline: handle.deadline };
-    let places = Places::take(handle, claims.len(), term, &commitment).await?;
+    let places = Places::take(handle, &claims, term, &commitment).await?;
     // A change that only the validation finds would leave an abort receipt.
     claims.iter_mut().for_each(|claim| claim.locks |= claim.watches_a_busy_key(handle.now().wall));
     let mut needs = SmallVec::<[_; 8]>::from_iter(claims.iter().map(|claim| claim.need(handle)));
@@ -464,6 +471,7 @@ pub(super) async fn submit(
         function,
         terms: handle.terms,
         term,
+        pool: places.pool,
         seniority,
         cohort: Cohort::Open,
         running_until: running_until.clone(),

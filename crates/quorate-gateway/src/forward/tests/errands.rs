@@ -26,7 +26,7 @@ use crate::call::Call;
 use crate::clients::tests::of_silent_groups;
 use crate::command::Gather;
 use crate::forward::errand::Errand;
-use crate::forward::homes::Links;
+use crate::forward::homes::{Links, Target};
 use crate::forward::hot::Kind;
 use crate::forward::pipe::Pipe;
 use crate::forward::share::Share;
@@ -37,6 +37,7 @@ use crate::judge::{Caller, Judge};
 use crate::order::{Arrivals, Cutoffs, Reach, Received};
 use crate::outcome::Failure;
 use crate::resp::Reply;
+use crate::scripts::Scripts;
 use crate::snapshot::Snapshot;
 use crate::store::Operation;
 use crate::transaction::Transaction;
@@ -71,11 +72,18 @@ impl Scene {
 
     /// The roster lists two other gateways.
     async fn of((homes, cluster): (Arc<Homes>, impl Sized)) -> (Self, impl Sized) {
+        let (dialled, links) = Self::list(&homes, &[1, 2]).await;
+        let arrivals = Arrivals::new(PATIENCE, || Now::read().wall, || u64::MAX).unwrap();
+        (Self { homes, arrivals, dialled }, (cluster, links))
+    }
+
+    /// Has the roster list gateways with these `nonces`. Each takes one link.
+    async fn list(homes: &Arc<Homes>, nonces: &[u64]) -> (mpsc::UnboundedReceiver<Home>, Links) {
         let (sender, dialled) = mpsc::unbounded_channel();
         let key = homes.settings.clients.borrow().access.key.clone();
         let tls = TlsAcceptor::from(quorate_net::twin_tls(&key, PROTOCOL).unwrap().1);
         let (mut roster, mut links) = (Vec::new(), Links::new());
-        for nonce in [1, 2] {
+        for &nonce in nonces {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             roster.push((nonce, listener.local_addr().unwrap()));
             let (tls, sender) = (tls.clone(), sender.clone());
@@ -87,8 +95,7 @@ impl Scene {
             });
         }
         homes.draw_routes(&roster, &mut links);
-        let arrivals = Arrivals::new(PATIENCE, || Now::read().wall, || u64::MAX).unwrap();
-        (Self { homes, arrivals, dialled }, (cluster, links))
+        (dialled, links)
     }
 
     fn caller(&self, connection: u64) -> (Judge, Received) {
@@ -99,10 +106,13 @@ impl Scene {
 
     /// Starts a write of connection 1. Gives when that was received, and its reply.
     fn write(&self) -> (Received, JoinHandle<Reply>) {
-        let (words, (judge, received)) =
-            (["mset", "k", "1", "j", "1"].map(Bytes::from), self.caller(1));
+        let words = ["mset", "k", "1", "j", "1"].map(Bytes::from);
         let command = quorate_commands::parse(&words, 0).unwrap();
-        let mut transaction = Transaction::bare(&command.keys, command.effect).unwrap();
+        self.start(Transaction::bare(&command.keys, command.effect).unwrap())
+    }
+
+    fn start(&self, mut transaction: Transaction) -> (Received, JoinHandle<Reply>) {
+        let (judge, received) = self.caller(1);
         transaction.order = Some((judge, received));
         let room = Account::new(Budget::new(0)).reservation();
         let operation = Operation::Call(Call::Transact(transaction.into()), room);
@@ -398,6 +408,46 @@ async fn a_transaction_that_waits_at_its_origin_goes_home_once_its_key_is_hot() 
     assert!(home.ask(number, 1, (received, Vec::new()), Reply::OK).await);
     home.finish(number, Finish::Committed).await;
     assert_eq!(reply.await.unwrap(), Reply::OK);
+}
+
+/// By itself it would look for a home after an eighth of its timeout.
+#[tokio::test]
+async fn a_transaction_that_waits_at_its_origin_leaves_as_soon_as_a_link_is_up() {
+    let (mut scene, _kept) = Scene::cold().await;
+    let (_write, mut home) = (scene.write(), scene.home().await);
+    scene.heat();
+    assert!(timeout(PATIENCE / 10, home.job()).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_transaction_whose_homes_have_all_died_goes_to_the_next_that_is_listed() {
+    let (mut scene, _kept) = Scene::new().await;
+    let (_, reply) = scene.write();
+    for _ in 0..2 {
+        scene.home().await.job().await;
+    }
+    while scene.homes.home_of(Target::Transactions).is_some() {
+        tokio::task::yield_now().await;
+    }
+    tokio::task::yield_now().await;
+    assert!(!reply.is_finished(), "it can no longer be recalled");
+    let _links;
+    (scene.dialled, _links) = Scene::list(&scene.homes, &[3]).await;
+    assert!(matches!(scene.home().await.job().await.1, Job::Write { .. }));
+}
+
+/// On a busy machine, a run of any script can seem slow.
+#[tokio::test]
+async fn a_script_with_a_hot_key_goes_home_although_its_last_run_was_slow() {
+    let (mut scene, _kept) = Scene::new().await;
+    let mut eval = Scripts::default().calling("time", &[]);
+    (eval.invocation.keys, eval.is_read_only) = (vec!["k".into(), "j".into()], false);
+    [&eval.habits.has_run, &eval.habits.writes, &eval.habits.is_slow]
+        .into_iter()
+        .for_each(|it| it.set(true));
+    let _write = scene.start(Transaction::of_script(eval).unwrap());
+    assert_eq!(scene.homes.sent.get(), 1);
+    assert!(matches!(scene.home().await.job().await.1, Job::Write { .. }));
 }
 
 #[tokio::test]

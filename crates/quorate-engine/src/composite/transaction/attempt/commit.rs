@@ -9,6 +9,7 @@ use super::keys::Key;
 use super::{Halt, Owner, Part, has_rivals};
 use crate::client::Cause;
 use crate::composite::executor::all;
+use crate::composite::transaction::admission::ByPool;
 use crate::composite::transaction::reading::{UNKNOWN_TIMES, wait_out};
 use crate::composite::transaction::recovery::{receipt_stamp, resolver};
 use crate::composite::transaction::status::{self, Edit};
@@ -76,7 +77,8 @@ impl Owner {
         attempt.give_up();
         self.cleanup = attempt.cleanup();
         let duration = self.handle.now().steady - began;
-        let places = self.members.iter().map(|(member, _)| member.claims.len()).sum();
+        let mut places = ByPool::default();
+        self.members.iter().for_each(|(member, _)| places[member.pool] += member.claims.len());
         self.handle.with(|it| match &result {
             Ok(_) if self.deadlines.awaited.is_none() => it.admission.time(
                 places,

@@ -305,9 +305,9 @@ impl Turns {
         .await
     }
 
-    /// Goes to the back of the line at each key that `is_contested`, and comes after one whose turn it awaits. Of attempts
-    /// that wait for each other's turns, at least one does so.
-    pub(super) fn give_way(self: &Rc<Self>, is_contested: impl Fn(&Id) -> bool) {
+    /// Goes to the back of the line at each key that comes after one which `is_contested`, and whose turn it awaits. Of attempts
+    /// that wait for each other's turns, at least one does so. Unless it gives up `all`, it keeps those that are not contested.
+    pub(super) fn give_way(self: &Rc<Self>, is_contested: impl Fn(&Id) -> bool, all: bool) {
         let keys = &mut *self.keys_mut();
         let is_awaited =
             |key: &Key| matches!(key.step, Step::Preparing(_)) && is_contested(&key.id);
@@ -316,7 +316,7 @@ impl Turns {
             let key = &mut keys.all[place];
             if key.has_turn() == Some(true)
                 && !matches!(key.step, Step::Preparing(_))
-                && is_contested(&key.id)
+                && (all || is_contested(&key.id))
             {
                 key.leave(&self.handle);
                 self.seek_again(keys, place);

@@ -34,10 +34,15 @@ impl Owner {
     ) -> Result<(), Halt> {
         let (mut next_look, mut blocked_since) = (None, None);
         let (mut looked, mut rounds_waited) = (self.handle.now().steady, 0);
+        let (mut all_rounds, mut next_full_retreat) = (0, self.keys().all.len().div_ceil(2));
         poll_fn(|context| {
             let found = found.poll_unpin(context);
             if found.is_ready() || !is_open() {
                 return found;
+            } else if !self.members.iter().any(|(member, _)| member.commitment.is_awaited(context))
+            {
+                // Its place in a key's line would hold up the client to which its members have gone.
+                return Poll::Ready(Err(Halt::Conflict));
             }
             let (now, round) = (self.handle.now().steady, self.round());
             let sought =
@@ -52,12 +57,15 @@ impl Owner {
                     return Poll::Ready(Ok(()));
                 }
             } else if now >= looked + 2 * round {
-                (looked, rounds_waited) = (now, rounds_waited + 2);
+                (looked, rounds_waited, all_rounds) = (now, rounds_waited + 2, all_rounds + 2);
                 // The last of many turns is late without any circle, and to give up the others would starve the attempt.
                 let contested = self.keys().iter().filter(|it| self.is_contested(&it.id)).count();
-                if 2 * rounds_waited >= contested {
+                // It learns of no rival that waits behind it, so ever more seldom it takes all of its keys for contested.
+                let is_full = all_rounds >= next_full_retreat;
+                if is_full || 2 * rounds_waited >= contested {
                     rounds_waited = 0;
-                    self.turns.give_way(|key| self.is_contested(key));
+                    next_full_retreat = if is_full { 2 * all_rounds } else { next_full_retreat };
+                    self.turns.give_way(|key| self.is_contested(key), is_full);
                 }
             }
             // Word of a rival wakes no task.
