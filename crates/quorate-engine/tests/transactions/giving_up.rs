@@ -126,6 +126,28 @@ fn an_attempt_leaves_its_turns_as_soon_as_it_is_given_up() {
     assert!(ended.is_ok() && rounds < 10, "{rounds}");
 }
 
+/// The attempt waits 300 ms for its key. Some member's timeout ends in each of its later rounds.
+#[test]
+fn members_whose_time_runs_out_do_not_fail_the_others() {
+    let mut world = World::new();
+    world.round_trip = 20 * MILLISECOND;
+    let client = world.client(true, PATIENCE);
+    world.wait(world.set(&client, "a b", (1, None))).unwrap();
+    world.pass(SECOND);
+    world.hold(|key, _| key == id(Space::User, b"shop"));
+    let pay = |timeout| {
+        let (keys, fill) = (declare(&format!("shop p{timeout}")), Some(Content::string(vec![1])));
+        let deadline = world.time + timeout * MILLISECOND;
+        (timeout, client.transact_declared(deadline, keys, move |all| all.fill(fill.clone())))
+    };
+    let calls = Vec::from_iter((250..1500).step_by(5).map(pay));
+    world.pass(300 * MILLISECOND);
+    world.heal();
+    let failed = calls.into_iter().filter_map(|(it, call)| world.wait(call).err().map(|_| it));
+    let longest = failed.max();
+    assert!(longest < Some(420), "one failed with a timeout of {longest:?} ms");
+}
+
 /// Some of these timeouts pass between an attempt's locks and its commit.
 #[test]
 fn callers_that_keep_giving_up_do_not_starve_one_that_waits() {

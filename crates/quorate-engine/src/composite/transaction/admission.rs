@@ -92,6 +92,11 @@ impl Admission {
         self.lacks(1, term, now)
     }
 
+    /// Whether an attempt that sends its intents `now` is likely to end after the `deadline`.
+    pub(super) fn would_end_after(&self, deadline: Micros, now: Micros) -> bool {
+        now + self.usual > deadline
+    }
+
     /// Whether it has less left than so many `times` what it needs.
     fn lacks(&self, times: u64, Term { began, deadline }: Term, now: Micros) -> bool {
         let timeout = deadline.saturating_sub(began);

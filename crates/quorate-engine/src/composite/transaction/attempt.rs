@@ -264,6 +264,7 @@ impl Owner {
         let (id, opened) = self.gather(choice.record).await?;
         self.judge_deadlines().await;
         self.excuse_faults();
+        self.excuse_late();
         self.run_functions().await;
         self.drop_unclaimed();
         if self.members.is_empty() {

@@ -61,6 +61,18 @@ impl Owner {
         }
     }
 
+    /// Takes out the members whose time has gone in waiting for keys, unless no other has more. One that was given up
+    /// once the intents had been sent would fail them all.
+    pub(super) fn excuse_late(&mut self) {
+        let now = self.handle.now().steady;
+        self.excuse(|owner, member| {
+            let deadline = member.term.deadline;
+            let is_late = deadline < owner.handle.deadline
+                && owner.handle.with(|it| it.admission.would_end_after(deadline, now));
+            is_late.then(|| Halt::Failed(Cause::Locked.into()))
+        });
+    }
+
     /// The key's group, if that does not do what the claim needs.
     fn silent_group(&self, claim: &Claim) -> Option<GroupId> {
         let need = claim.need(&self.handle);
