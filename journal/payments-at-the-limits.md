@@ -32,10 +32,11 @@ Sixteen new gateways got 600 payments a second at 30 ms, and were killed before 
 |---|---|
 | Before | 14; 1,337; 693; 1,244 |
 | With the three changes to recalls | 0; 52; 0; 0 |
-| The same in another run | 0; 0; 641; 87; 0; 1; 72; 1,314 |
+| The same in two more runs | 0; 0; 641; 87; 0; 1; 72; 1,314. Then 11; 2; 0; 0; 668; 0; 199; 1; 1,092 |
+| Late members also fail alone | 0; 0; 35; 1,538; 547; 1,092; 177; 3 |
 
 Traces of the worst of those starts showed [one more cause](bugs/late-member-fails-its-attempt.md), and gateways that took up to a second to find their home among 64 to 123 dead ones.
-The changes were not measured apart. Joining the roster at the start would save about 250 ms more. It was not built, since an idle or distant gateway could then become the home of all payments.
+**Its fix shows no gain here,** and the later starts still fail. The changes were not measured apart. Joining the roster at the start would save about 250 ms more. It was not built, since an idle or distant gateway could then become the home of all payments.
 
 ## Other starts
 
