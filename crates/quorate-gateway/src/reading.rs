@@ -20,13 +20,31 @@ pub(crate) struct Reading {
     pub(crate) at: Instant,
 }
 
+/// What `read` gives, and when. If the thread lost its core in between, that pause would count twice or not at all.
+fn at_one_instant<T>(mut read: impl FnMut() -> T) -> (T, Instant) {
+    const LONGEST: std::time::Duration = std::time::Duration::from_micros(100);
+    loop {
+        let (before, value, after) = (Instant::now(), read(), Instant::now());
+        if after - before <= LONGEST {
+            return (value, after);
+        }
+    }
+}
+
+#[test]
+fn a_clock_is_read_again_if_its_thread_has_paused() {
+    let mut pauses = [5, 5].into_iter().map(std::time::Duration::from_millis);
+    let (has_paused, _) = at_one_instant(|| pauses.next().map(std::thread::sleep).is_some());
+    assert!(!has_paused);
+}
+
 impl Reading {
     /// Reads this machine's clock, and those of the key's group.
     pub(crate) async fn take(client: Client, key: Bytes) -> Result<Self, Error> {
         let asked = Now::read();
         let times = client.times(key).await?;
-        let at = Instant::now();
-        Ok(Self { times: times.advanced(asked, Now::read()), at })
+        let (now, at) = at_one_instant(Now::read);
+        Ok(Self { times: times.advanced(asked, now), at })
     }
 
     /// The times for a command that takes effect now. Only the later one moves on, since this
