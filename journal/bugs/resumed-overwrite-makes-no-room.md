@@ -12,5 +12,6 @@
 The wait stays bounded, since a thief's records can make a sweep endless. To begin anew only after a refusal was the other option. It would have let the second case pass its quota first.
 
 **Tests.** `a_resumed_overwrite_makes_room_again` and `an_overwrite_after_a_groups_restore_waits_until_it_can_free_pages`. Both failed with the program from before.
+The first fix left the second case as it was, which the tester's script showed. The set of keys that are there must be asked for each number in turn, and a resumed run skipped the first ones. That test is `a_resumed_overwrite_leaves_unchanged_lists_their_pages`.
 
 **Cost.** One more scan of the namespace when an overwrite resumes. After a group's restore, the first overwrite may wait for a scan too.

@@ -1,10 +1,11 @@
 //! Restores over a namespace that has little room.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use quorate_client::collections::{Data, List};
 use quorate_client::spooled::{ElementsWriter, Whole};
-use quorate_client::{Client, Content, Entry};
+use quorate_client::{Client, Content, Entry, Kind};
 use quorate_protocol::quota::{Order, Terms};
 use rand::prelude::*;
 
@@ -136,6 +137,26 @@ fn a_resumed_overwrite_makes_room_again() {
     limit(&cluster, 90);
     assert!(succeeds(quorate(&cluster, here, line)).contains("Resuming after"));
     assert!(contents(&cluster) == wanted);
+}
+
+#[test]
+fn a_resumed_overwrite_leaves_unchanged_lists_their_pages() {
+    let cluster = with_a_key(1);
+    let (client, here, names) = (cluster.client(), cluster.dir.path(), 0..40);
+    put_all(&client, "large", 400, &[b'1'; 256 << 10]);
+    let history = Vec::from_iter((0..100).map(line));
+    names.clone().for_each(|it| push(&client, &format!("list{it}"), &history));
+    succeeds(quorate(&cluster, here, "backup b --recipient key.pub"));
+    let pages = || {
+        client.sweep_lists().wait().unwrap();
+        let mut scan = client.scan().with_hidden_keys();
+        let entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+        BTreeSet::from_iter(entries.filter(|it| it.kind == Kind::Hidden).map(|it| it.name))
+    };
+    let (before, line) = (pages(), "restore b --identity key --overwrite --checkpoint place");
+    Running::start(&cluster, here, line).until(|| here.join("place").exists());
+    assert!(succeeds(quorate(&cluster, here, line)).contains("Resuming after"));
+    assert!(before.len() > names.len() && pages() == before);
 }
 
 #[test]

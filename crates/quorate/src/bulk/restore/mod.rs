@@ -211,12 +211,13 @@ impl Restore {
         // The next place to save, once so many writes have ended.
         let mut next = None;
         wanted.each(|number, entry| {
+            let was_found = present.has(number)?;
             if number < done {
                 return Ok(());
             }
             let weight = entry.weight();
             let is_list = !matches!(&entry, Whole::InMemory(it) if it.kind != Kind::List);
-            let is_present = present.has(number)?
+            let is_present = was_found
                 || done > 0
                     && !replaces
                     && is_list
