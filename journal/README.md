@@ -14,7 +14,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | A read compares fingerprints, and takes each value from one member | [read-rule](read-rule.md), [fingerprint-width](fingerprint-width.md), [listing](listing.md), [listing-by-slot](listing-by-slot.md), [what-a-client-keeps](what-a-client-keeps.md) |
 | One Ed25519 signature covers a batch, and clients encrypt names and values | [certificates](certificates.md), [hashing-in-lanes](hashing-in-lanes.md), [sealing](sealing.md) |
 | Deadlines need no trusted clock | [expiry](expiry.md) |
-| The operator signs one map, and clients talk to each group directly | [placement](placement.md), [routing](routing.md), [many-groups](many-groups.md), [dialling](dialling.md), [copies-of-a-server](copies-of-a-server.md) |
+| The operator signs one map, and clients talk to each group directly | [placement](placement.md), [one-stalled-namespace](one-stalled-namespace.md), [routing](routing.md), [many-groups](many-groups.md), [dialling](dialling.md), [copies-of-a-server](copies-of-a-server.md) |
 | One flow controller paces each group's batches | [flow-control](flow-control.md), [pacing](pacing.md), [queue-or-route](queue-or-route.md), [flow-on-separate-machines](flow-on-separate-machines.md), [large-values](large-values.md), [many-sessions](many-sessions.md), [event-loop](event-loop.md) |
 | The store is a log with an index in memory | [storage-engine](storage-engine.md), [store-for-ballots](store-for-ballots.md), [store-format](store-format.md), [compaction](compaction.md), [bursts](bursts.md), [restart](restart.md), [cold-reads](cold-reads.md), [mending-blocks](mending-blocks.md), [wrong-directory](wrong-directory.md) |
 | Namespaces have quotas and shares | [quotas](quotas.md), [full-disks](full-disks.md), [full-memory](full-memory.md), [sharing-a-replica](sharing-a-replica.md), [sharing-connections](sharing-connections.md) |
@@ -25,7 +25,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | The gateway keeps a connection's commands in order, and guesses nothing | [ordered-pipelines](ordered-pipelines.md), [failed-pipelines](failed-pipelines.md), [large-attempts](large-attempts.md), [tuning-waves](tuning-waves.md), [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [one-ring](one-ring.md), [cost-of-a-command](cost-of-a-command.md), [threads-by-need](threads-by-need.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md), [hot-writes](hot-writes.md) |
 | A gateway checks each request against its user, and no secret needs a file | [users](users.md), [secrets-in-pipes](secrets-in-pipes.md) |
 | A blocking pop is a series of ordinary ones | [blocking-pops](blocking-pops.md) |
-| Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [interpreter](interpreter.md), [collections](collections.md), [long-lists](long-lists.md), [small-heads](small-heads.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |
+| Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [scouting-scripts](scouting-scripts.md), [interpreter](interpreter.md), [collections](collections.md), [long-lists](long-lists.md), [small-heads](small-heads.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |
 | A backup is a chain of signed snapshots, and bulk jobs resume | [restore-points](restore-points.md), [backup-indexes](backup-indexes.md), [speed-of-backups](speed-of-backups.md), [exports](exports.md), [appends-in-the-stream](appends-in-the-stream.md), [testing-the-backups-of-0.5.0](testing-the-backups-of-0.5.0.md), [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
 | A stream of changes reads the keys that f+1 members list | [change-stream](change-stream.md) |
 | There is one version of the wire, and every release's files are pinned | [one-wire-version](one-wire-version.md), [rolling-upgrades](rolling-upgrades.md), [released-fixtures](released-fixtures.md) |
@@ -35,7 +35,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 
 | Subject | Entries |
 |---|---|
-| The fixes of 0.5.1 | [testing-the-fixes-of-0.5.1](testing-the-fixes-of-0.5.1.md), [contradictions-of-0.5.0](contradictions-of-0.5.0.md) |
+| The fixes of 0.5.1 | [testing-the-fixes-of-0.5.1](testing-the-fixes-of-0.5.1.md), [contradictions-of-0.5.0](contradictions-of-0.5.0.md), [suspects-of-0.5.0](suspects-of-0.5.0.md), [testers-loads](testers-loads.md) |
 | The speed work of 0.5.1 | [speed-of-0.5.1](speed-of-0.5.1.md), [waiting-in-attempts](waiting-in-attempts.md), [where-calls-run](where-calls-run.md), [one-threads-work](one-threads-work.md), [cost-of-ordered-gets](cost-of-ordered-gets.md), [holds-and-pace](holds-and-pace.md), [testing-the-speed-work-of-0.5.1](testing-the-speed-work-of-0.5.1.md), [second-reading-of-the-speed-work-of-0.5.1](second-reading-of-the-speed-work-of-0.5.1.md) |
 | The fixes of 0.4.1 | [testing-the-fixes-of-0.4.1](testing-the-fixes-of-0.4.1.md), [second-reading-of-0.4.1](second-reading-of-0.4.1.md), [cost-of-0.4.1](cost-of-0.4.1.md), [garbling-liars](garbling-liars.md), [six-liars](six-liars.md), [whole-run-of-mutants](whole-run-of-mutants.md), [loosened-tests](loosened-tests.md), [stalled-seeds](stalled-seeds.md), [crowds](crowds.md), [one-memory-budget](one-memory-budget.md), [order-across-keys](order-across-keys.md), [repeating-erased-charters](repeating-erased-charters.md), [full-disks-of-0.4.1](full-disks-of-0.4.1.md), [weakened-promises](weakened-promises.md), [partial-successes](partial-successes.md), [tuning-after-0.4.0](tuning-after-0.4.0.md) |
 | Simulation | [simulator](simulator.md), [simulator-on-ballots](simulator-on-ballots.md), [simulator-excuses](simulator-excuses.md), [sweep-failures](sweep-failures.md), [sweep-rotations](sweep-rotations.md), [sweep-transactions](sweep-transactions.md), [final-check-simulator](final-check-simulator.md) |

@@ -59,7 +59,7 @@ pub struct Args {
     #[arg(long)]
     pub no_homes: bool,
     /// Only check that the gateway could restart with these options and files, as SIGUSR2 does first
-    #[arg(long)]
+    #[arg(long, hide = true)]
     pub check: bool,
 }
 
