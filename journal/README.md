@@ -36,7 +36,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Subject | Entries |
 |---|---|
 | The fixes of 0.5.1 | [testing-the-fixes-of-0.5.1](testing-the-fixes-of-0.5.1.md), [contradictions-of-0.5.0](contradictions-of-0.5.0.md), [suspects-of-0.5.0](suspects-of-0.5.0.md), [testers-loads](testers-loads.md) |
-| The speed work of 0.5.1 | [speed-of-0.5.1](speed-of-0.5.1.md), [waiting-in-attempts](waiting-in-attempts.md), [where-calls-run](where-calls-run.md), [one-threads-work](one-threads-work.md), [cost-of-ordered-gets](cost-of-ordered-gets.md), [holds-and-pace](holds-and-pace.md), [testing-the-speed-work-of-0.5.1](testing-the-speed-work-of-0.5.1.md), [second-reading-of-the-speed-work-of-0.5.1](second-reading-of-the-speed-work-of-0.5.1.md) |
+| The speed work of 0.5.1 | [speed-of-0.5.1](speed-of-0.5.1.md), [waiting-in-attempts](waiting-in-attempts.md), [where-calls-run](where-calls-run.md), [payments-at-the-limits](payments-at-the-limits.md), [one-threads-work](one-threads-work.md), [cost-of-ordered-gets](cost-of-ordered-gets.md), [holds-and-pace](holds-and-pace.md), [testing-the-speed-work-of-0.5.1](testing-the-speed-work-of-0.5.1.md), [second-reading-of-the-speed-work-of-0.5.1](second-reading-of-the-speed-work-of-0.5.1.md) |
 | The fixes of 0.4.1 | [testing-the-fixes-of-0.4.1](testing-the-fixes-of-0.4.1.md), [second-reading-of-0.4.1](second-reading-of-0.4.1.md), [cost-of-0.4.1](cost-of-0.4.1.md), [garbling-liars](garbling-liars.md), [six-liars](six-liars.md), [whole-run-of-mutants](whole-run-of-mutants.md), [loosened-tests](loosened-tests.md), [stalled-seeds](stalled-seeds.md), [crowds](crowds.md), [one-memory-budget](one-memory-budget.md), [order-across-keys](order-across-keys.md), [repeating-erased-charters](repeating-erased-charters.md), [full-disks-of-0.4.1](full-disks-of-0.4.1.md), [weakened-promises](weakened-promises.md), [partial-successes](partial-successes.md), [tuning-after-0.4.0](tuning-after-0.4.0.md) |
 | Simulation | [simulator](simulator.md), [simulator-on-ballots](simulator-on-ballots.md), [simulator-excuses](simulator-excuses.md), [sweep-failures](sweep-failures.md), [sweep-rotations](sweep-rotations.md), [sweep-transactions](sweep-transactions.md), [final-check-simulator](final-check-simulator.md) |
 | Real processes | [chaos](chaos.md), [calls-during-failures](calls-during-failures.md), [switching-under-load](switching-under-load.md), [maps-with-the-same-voters](maps-with-the-same-voters.md), [restarting-a-gateway](restarting-a-gateway.md), [liars-on-ballots](liars-on-ballots.md), [history-checker](history-checker.md), [careless-operator](careless-operator.md), [independent-check](independent-check.md), [final-check-of-0.5.0](final-check-of-0.5.0.md), [promises-and-tests](promises-and-tests.md), [checks-after-the-switch](checks-after-the-switch.md), [final-check-scripts](final-check-scripts.md), [suites-after-the-fixes-of-0.4.1](suites-after-the-fixes-of-0.4.1.md), [testing-the-gateway-of-0.5.0](testing-the-gateway-of-0.5.0.md), [second-reading-of-0.5.0](second-reading-of-0.5.0.md), [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md), [testing-the-speed-work](testing-the-speed-work.md), [testing-the-second-speed-work](testing-the-second-speed-work.md) |
