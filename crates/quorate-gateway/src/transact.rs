@@ -95,7 +95,7 @@ pub(crate) fn pager(transaction: &Transaction, resources: &Resources, deadline: 
     Pager::new(&client.expecting(expected))
         .divisible(transaction.is_merged || transaction.spares_locks)
         .of_separate_keys(transaction.has_separate_keys())
-        .only_reading(transaction.parts().filter(|(_, may_write, _)| !may_write).count())
+        .locking_reads(transaction.locks_reads())
 }
 
 /// The result of a run, which a guest's origin is shown before the commit.

@@ -205,6 +205,11 @@ impl Transaction {
         self.keys.iter().any(|key| key.is_locked)
     }
 
+    /// Whether it locks any key that it only reads.
+    pub(crate) fn locks_reads(&self) -> bool {
+        self.keys.iter().any(|key| key.is_locked && !key.may_write)
+    }
+
     /// Takes its own reply from those of a transaction that has absorbed it.
     pub(crate) fn reply_from(&self, replies: impl Iterator<Item = Reply>) -> Reply {
         let gather = if self.is_bare { Gather::Only } else { Gather::List };
@@ -421,12 +426,12 @@ impl Transaction {
 
     /// Its keys, or `None` if a `WATCH` of one has failed.
     pub(crate) fn declare(&self) -> Option<Vec<Declared>> {
-        let declare = |Key { name, is_locked, watched, .. }: &Key| {
+        let declare = |Key { name, is_locked, may_write, watched, .. }: &Key| {
             let required = match watched {
                 Some(version) => Some(*version.get()?),
                 None => None,
             };
-            Some(Declared { name: name.to_vec(), may_write: *is_locked, required })
+            Some(Declared { name: name.to_vec(), may_write: *is_locked && *may_write, required })
         };
         self.keys.iter().map(declare).collect()
     }

@@ -50,7 +50,7 @@ struct Shared {
     slack_until: AtomicU64,
     is_divisible: AtomicBool,
     has_separate_keys: AtomicBool,
-    reads: AtomicUsize,
+    locks_reads: AtomicBool,
     pages: Pages,
     /// The keys whose heads may have named those.
     holders: Mutex<BTreeSet<Vec<u8>>>,
@@ -89,7 +89,7 @@ impl Pager {
     /// A call that ends by the client's timeout.
     pub fn new(client: &Client) -> Self {
         let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
-        let (pages, (is_divisible, has_separate_keys, reads, holders, held, plan, seat, refusal)) =
+        let (pages, (is_divisible, has_separate_keys, locks_reads, holders, held, plan, seat, refusal)) =
             (Pages::new(MAX_READ), Default::default());
         let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
         Self(
@@ -99,7 +99,7 @@ impl Pager {
                 slack_until,
                 is_divisible,
                 has_separate_keys,
-                reads,
+                locks_reads,
                 pages,
                 holders,
                 held,
@@ -125,10 +125,10 @@ impl Pager {
         self
     }
 
-    /// The same, which only reads so many of its `keys`, however those are declared.
+    /// The same, which also locks the keys that it only reads, if those `are_busy`.
     #[must_use]
-    pub fn only_reading(self, keys: usize) -> Self {
-        self.0.reads.store(keys, Relaxed);
+    pub fn locking_reads(self, are_busy: bool) -> Self {
+        self.0.locks_reads.store(are_busy, Relaxed);
         self
     }
 
@@ -390,11 +390,11 @@ impl Pager {
             names.clone().filter(|_| !is_sweep && keys.len() < MAX_TRANSACTION_KEYS / 2),
         );
         self.arrive(names);
-        let Shared { client, is_divisible, has_separate_keys, reads, .. } = &*self.0;
+        let Shared { client, is_divisible, has_separate_keys, locks_reads, .. } = &*self.0;
         let is_divisible = is_divisible.load(Relaxed);
         let spawner = client.transactor(bytes).needing(consent).divisible(is_divisible);
         let spawner = spawner.of_separate_keys(has_separate_keys.load(Relaxed));
-        let spawner = spawner.only_reading(reads.load(Relaxed));
+        let spawner = spawner.locking_reads(locks_reads.load(Relaxed));
         let (mut deadline, mut is_ready) = (self.next_deadline(), !self.has_put_off());
         Running::revocable(spawner.try_transactions(deadline, &keys.clone(), async move |tries| {
             let call = Rc::new(Call { pager: self, keys, function: function.into(), withdraws });

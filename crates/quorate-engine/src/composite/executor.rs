@@ -95,8 +95,8 @@ pub(super) struct Terms {
     pub(super) is_divisible: bool,
     /// Whether each of those commands has one key, so that no two keys must expire together.
     pub(super) has_separate_keys: bool,
-    /// How many keys they only read, even if they declare them as written to have them locked.
-    pub(super) reads: usize,
+    /// Whether they also lock the keys that they only read.
+    pub(super) locks_reads: bool,
     pub(super) wants_certificates: bool,
     /// Whether their functions run before any other has written, so that each key has a public version.
     pub(super) goes_first: bool,
@@ -110,7 +110,7 @@ impl Default for Terms {
             has_priority: false,
             is_divisible: false,
             has_separate_keys: false,
-            reads: 0,
+            locks_reads: false,
             wants_certificates: true,
             goes_first: false,
         }
@@ -174,10 +174,10 @@ impl Spawner {
         Self { terms: Terms { has_separate_keys: are_separate, ..self.terms }, ..self }
     }
 
-    /// The same, whose transactions only read so many of their `keys`, however those are declared.
+    /// The same, whose transactions also lock the keys that they only read, if those `are_busy`.
     #[must_use]
-    pub fn only_reading(self, keys: usize) -> Self {
-        Self { terms: Terms { reads: keys, ..self.terms }, ..self }
+    pub fn locking_reads(self, are_busy: bool) -> Self {
+        Self { terms: Terms { locks_reads: are_busy, ..self.terms }, ..self }
     }
 
     /// Waits for `room`, and fails as overloaded at `deadline`.

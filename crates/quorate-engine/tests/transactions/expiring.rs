@@ -1,10 +1,10 @@
 //! Attempts whose keys keep expiring take little longer than others.
 
-use quorate_engine::composite::{Declared, Keep, PATIENCE, Spawner};
+use quorate_engine::composite::{Committed, Declared, Keep, PATIENCE, Spawned, Spawner};
 use quorate_engine::envelope::Content;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::world::{World, declare};
+use crate::world::{Ask, World, declare};
 
 /// A client whose keys from `k0` on expire `apart`, beginning now. A round takes 40 ms.
 fn expiring(keys: u64, apart: Micros) -> (World, Spawner, Vec<Declared>) {
@@ -127,15 +127,58 @@ fn a_renewal_that_is_in_time_keeps_its_keys() {
     }
 }
 
-/// A gateway declares the keys of its reads as written, to have them locked.
 #[test]
 fn many_locked_reads_leave_themselves_time_from_their_first_try() {
-    let (mut world, client, keys) = expiring(300, 10 * MILLISECOND);
-    let (client, mut tries) = (client.only_reading(keys.len()), 0);
+    let (mut world, client, mut keys) = expiring(300, 10 * MILLISECOND);
+    keys.iter_mut().for_each(|key| key.may_write = false);
+    let (client, mut tries) = (client.locking_reads(true), 0);
     let count = move |_: &mut [Option<Content>]| {
         tries += 1;
         tries
     };
     let ended = world.wait(client.transact_declared(world.deadline(), keys, count));
     assert_eq!(ended.unwrap().unwrap().value, 1);
+}
+
+/// Renews the last two of `keys`, and says whether it has found both.
+fn renew(world: &World, client: &Spawner, keys: Vec<Declared>) -> Spawned<Option<Committed<bool>>> {
+    client.transact_declared(world.deadline(), keys, |all: &mut [Option<Content>]| {
+        let lease = all.last_chunk_mut::<2>().unwrap();
+        lease.iter_mut().flatten().for_each(|it| it.deadline = None);
+        lease.iter().all(Option::is_some)
+    })
+}
+
+/// The keys that it reads last, or keep expiring. Preparing and locking take two rounds.
+#[test]
+fn a_renewal_beside_many_reads_keeps_its_keys() {
+    for (first, is_wave) in [(200, false), (200, true), (0, false), (0, true)] {
+        let (mut world, client, mut keys) = expiring(300, 20 * MILLISECOND);
+        let due = world.time + SECOND;
+        world.wait(world.set(&client, "lock owner", (1, Some(due)))).unwrap();
+        world.pass(due - world.time - 3 * world.round_trip);
+        keys.iter_mut().for_each(|key| key.may_write = false);
+        let keys = [&keys[first..], &declare("lock owner")].concat();
+        let renewed = world.wait(renew(&world, &client.divisible(is_wave), keys));
+        assert!(renewed.unwrap().unwrap().value, "{first}, {is_wave}");
+        world.pass(SECOND);
+        assert_eq!(world.stored("lock").map(|it| it.deadline), Some(None));
+    }
+}
+
+/// The other transaction is held up at its locks until its own key has expired, and the two are then merged.
+#[test]
+fn a_renewal_does_not_share_the_lead_of_a_transaction_that_was_overtaken() {
+    let (mut world, client, _) = expiring(0, 0);
+    let (round, soon) = (world.round_trip, world.time + 2 * SECOND);
+    world.wait(world.set(&client, "limit", (1, Some(soon)))).unwrap();
+    world.wait(world.set(&client, "lock owner", (1, Some(soon + 7 * round)))).unwrap();
+    world.pass(soon - world.time - 3 * round);
+    world.hold(|_, ask| ask == Ask::Lock);
+    let other = world.set(&client, "limit shop", (2, None));
+    world.pass(3 * round);
+    let renewal = renew(&world, &client, declare("shop lock owner"));
+    world.heal();
+    assert!(world.wait(renewal).unwrap().unwrap().value);
+    world.wait(other).unwrap();
 }

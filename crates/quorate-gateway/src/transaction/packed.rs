@@ -52,7 +52,7 @@ impl Transaction {
         if self.unsettled().len() > SETTLES_AT_ONCE {
             return None;
         }
-        let declared = self.declare().filter(|keys| keys.iter().any(|key| key.may_write));
+        let declared = self.declare().filter(|_| self.locks());
         let may_stray = self.taken.is_some() && self.scripts().any(Eval::is_likely_to_stray);
         let keys = self.keys.iter().zip(declared.filter(|_| !may_stray)?);
         let commands = self.commands.iter().map(|it| it.clone().convert(|eval| eval.pack()));

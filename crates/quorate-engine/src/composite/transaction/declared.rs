@@ -147,8 +147,9 @@ impl Tries {
         let runs =
             Runs { keys: keys.clone(), function, withdraws, value: None, unfinished: Vec::new() };
         let (runs, mut seniority) = (Rc::new(RefCell::new(runs)), Seniority::default());
+        let locks_reads = handle.terms.locks_reads && handle.may_write();
         let certificates = loop {
-            let ending = if keys.iter().any(|key| key.may_write) {
+            let ending = if locks_reads || keys.iter().any(|key| key.may_write) {
                 let claims = keys.iter().map(|key| Claim::new(&handle, key)).collect();
                 let past = (seniority, self.commitment.clone());
                 scheduler::submit(&handle, claims, runs.clone(), past).await?

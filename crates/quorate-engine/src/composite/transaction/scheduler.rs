@@ -92,7 +92,7 @@ impl Claim {
             id,
             name,
             may_write: key.may_write,
-            locks: key.may_write,
+            locks: key.may_write || handle.terms.locks_reads,
             required: key.required.map(Into::into),
             first_found: None,
         }

@@ -405,17 +405,17 @@ async fn read_locked(handle: &Handle, keys: &[Key<'_>]) -> Result<Vec<Shown>, Er
     let distinct = BTreeSet::from_iter(keys.iter().map(|key| key.1));
     let declared = |name: &[u8]| Declared::<record::Version> {
         name: name.to_vec(),
-        may_write: true,
+        may_write: false,
         required: None,
     };
-    let claims = distinct.iter().map(|name| Claim::new(handle, &declared(name))).collect();
+    let handle = handle.on(Terms { goes_first: true, locks_reads: true, ..handle.terms });
+    let claims = distinct.iter().map(|name| Claim::new(&handle, &declared(name))).collect();
     let last = Rc::new(Cell::new(Vec::new()));
     let own = last.clone();
     let function = move |_: &mut Context, shown: &[Shown]| {
         own.set(shown.to_vec());
         Poll::Ready(Ok(Some(vec![None; shown.len()])))
     };
-    let handle = handle.on(Terms { goes_first: true, ..handle.terms });
     scheduler::submit(&handle, claims, Rc::new(RefCell::new(function)), Default::default()).await?;
     let found = BTreeMap::from_iter(distinct.into_iter().zip(last.take()));
     Ok(keys.iter().map(|key| found[key.1].clone()).collect())

@@ -7,12 +7,12 @@ use futures_util::future::try_join;
 
 use super::keys::{Keeping, Key};
 use super::{Halt, Owner};
-use crate::composite::transaction::scheduler::{Claim, Shown};
+use crate::composite::transaction::scheduler::{Claim, Member, Shown};
 use crate::composite::transaction::status::{self, Edit};
 use crate::error::Error;
 use crate::transactions::cleanup::Cleanup;
 use crate::transactions::status::{AttemptId, StatusCopy};
-use crate::transactions::version::{Change, MAX_UNLOCKED};
+use crate::transactions::version::Change;
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::clock::CLOCK_AGREEMENT;
 use quorate_protocol::time::{Micros, SECOND};
@@ -21,9 +21,13 @@ use quorate_protocol::time::{Micros, SECOND};
 const LONGEST_LEEWAY: Micros = 600 * SECOND;
 
 impl Key {
-    /// Whether it is taken to have a value, which has a deadline.
+    /// That of the value which it is taken to have.
+    fn deadline(&self) -> Option<Micros> {
+        self.found.as_ref().filter(|it| it.is_live)?.version.deadline()
+    }
+
     fn is_timed(&self) -> bool {
-        self.found.as_ref().is_some_and(|it| it.is_live && it.version.deadline().is_some())
+        self.deadline().is_some()
     }
 }
 
@@ -89,27 +93,32 @@ impl Owner {
         Ok(())
     }
 
-    /// How far ahead the attempt takes effect. It leaves itself time to lock, and more after each deadline that has
-    /// overtaken it, or a transaction whose many keys keep expiring would starve. One that may renew a value first tries
-    /// to be in time.
+    /// How far ahead the attempt may take effect. It leaves itself time to lock, and more after each deadline that has
+    /// overtaken it, or a transaction whose many keys keep expiring would starve.
     fn lead(&self) -> Micros {
-        // A snapshot renews nothing, and one that reads many keys would seldom be in time for them all.
-        let narrow = self
-            .members
-            .iter()
-            .filter(|(member, _)| !member.terms.goes_first && member.terms.reads <= MAX_UNLOCKED);
-        let mut claims = narrow.flat_map(|(member, _)| &member.claims);
-        let mut may_renew = || claims.any(|it| it.may_write && self.keys()[&it.id].is_timed());
-        self.time_to_lock(self.has_several_deadlines() && !may_renew())
-    }
-
-    fn has_several_deadlines(&self) -> bool {
-        self.keys().iter().filter(|it| it.is_timed()).nth(1).is_some()
-    }
-
-    fn time_to_lock(&self, counts_first_try: bool) -> Micros {
-        let tries = Micros::from(counts_first_try) + Micros::from(self.most(|it| it.overdue));
+        let has_several = self.keys().iter().filter(|it| it.is_timed()).nth(1).is_some();
+        let tries = Micros::from(has_several) + Micros::from(self.most(|it| it.overdue));
         tries.saturating_mul(3 * self.round()).min(self.patience())
+    }
+
+    /// The latest deadline by which a member that has been `overdue` so often would not have locked its key.
+    fn too_soon(&self, overdue: u32) -> Micros {
+        let taken = self.time_taken();
+        self.deadlines.later + taken.min(self.round()) + taken * Micros::from(overdue)
+    }
+
+    /// The first deadline `until` then that the attempt must precede, so that a member can renew a value in time.
+    fn first_renewal(&self, until: Micros) -> Option<Micros> {
+        let keys = self.keys();
+        let first = |member: &Member| {
+            let in_time = self.too_soon(member.seniority.overdue) + 1..=until;
+            let due = |it: &Claim| keys[&it.id].deadline().filter(|it| in_time.contains(it));
+            let renewed = member.claims.iter().filter(|it| it.may_write).filter_map(due).min()?;
+            // A key that stays unlocked can't be taken for absent, and another try would be too late.
+            let unlocked = member.claims.iter().filter(|it| !keys[&it.id].locks);
+            unlocked.filter_map(due).chain([renewed]).min()
+        };
+        self.members.iter().filter_map(|(member, _)| first(member)).min()
     }
 
     /// The latest deadline that counts as passed, by the clocks of this key's group.
@@ -119,7 +128,9 @@ impl Owner {
         }
         let times = self.deadlines.clock.read(&self.handle, key, self.began).await?;
         (self.deadlines.earlier, self.deadlines.later) = (times.earlier, times.later);
-        Ok(*self.deadlines.cutoff.insert(times.later + self.lead()))
+        let ahead = times.later + self.lead();
+        let cutoff = self.first_renewal(ahead).map_or(ahead, |deadline| deadline - 1);
+        Ok(*self.deadlines.cutoff.insert(cutoff))
     }
 
     /// Takes the prepared values that are due for absent. The commit waits until they can be deleted, unless the clocks
@@ -132,8 +143,7 @@ impl Owner {
         self.deadlines.expiring = if cutoff.is_ok() { self.few_expiring() } else { Vec::new() };
         let (handle, earlier) = (&self.handle, self.deadlines.earlier);
         let longest = earlier + CLOCK_AGREEMENT * 3 / 2 + self.lead();
-        // No renewal would have locked its key by then.
-        let too_soon = self.deadlines.later + self.time_taken().min(self.round());
+        let too_soon = self.too_soon(0);
         for key in self.turns.keys_mut().all.iter_mut().filter(|key| key.is_timed()) {
             let found = key.found.as_mut().expect("it has a deadline");
             let from = found.version.deletable_from().expect("it has a deadline");
@@ -170,8 +180,7 @@ impl Owner {
     /// Those wait alone, but only once, or one whose many keys keep expiring would be left out each time.
     fn few_expiring(&self) -> Vec<Id> {
         // The more keys it has, the longer it has taken to prepare them, and will to lock them.
-        let locking = self.time_to_lock(self.has_several_deadlines()) + self.time_taken();
-        let locked = self.deadlines.later + locking;
+        let locked = self.deadlines.later + self.lead() + self.time_taken();
         let is_expiring = |key: &&Key| {
             let version = || &key.found().version;
             key.is_timed()

@@ -212,10 +212,12 @@ impl Owner {
                 seniority.aborts += u32::from(matches!(halt, Halt::Aborted));
                 seniority.overdue += u32::from(matches!(halt, Halt::Overdue));
                 // Until they have failed with every key locked, their locks may cover the newcomers' reads.
+                // A newcomer that may renew a value also cuts their lead short.
                 let is_starved = seniority.failures > OPTIMISTIC_ATTEMPTS;
                 if matches!(
                     (halt, is_starved),
-                    (Halt::KeyFailed(..) | Halt::GivenUp, _) | (Halt::Disturbed(_), true)
+                    (Halt::KeyFailed(..) | Halt::GivenUp, _)
+                        | (Halt::Disturbed(_) | Halt::Overdue, true)
                 ) {
                     member.shut_out_newcomers();
                 }
