@@ -118,6 +118,8 @@ pub enum HashDomain {
     Incarnation = 17,
     /// An incarnation's tag, as the last sibling in a vote's path.
     Tag = 18,
+    /// The versions of the keys that an attempt only reads.
+    Premises = 19,
 }
 
 /// The canonical encoding of `value`.

@@ -89,8 +89,10 @@ impl Pager {
     /// A call that ends by the client's timeout.
     pub fn new(client: &Client) -> Self {
         let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
-        let (pages, (is_divisible, has_separate_keys, locks_reads, holders, held, plan, seat, refusal)) =
-            (Pages::new(MAX_READ), Default::default());
+        let (
+            pages,
+            (is_divisible, has_separate_keys, locks_reads, holders, held, plan, seat, refusal),
+        ) = (Pages::new(MAX_READ), Default::default());
         let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
         Self(
             Shared {

@@ -16,7 +16,7 @@ use quorate_protocol::slab::Slab;
 use quorate_protocol::time::Micros;
 
 /// The calls in flight aim at this many bytes, judging by the values that recent ones found.
-pub(super) const BYTES: usize = 16 << 20;
+const BYTES: usize = 16 << 20;
 /// What a value counts as until one has been found.
 const FIRST_GUESS: usize = 64 << 10;
 

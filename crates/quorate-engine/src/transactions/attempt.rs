@@ -76,6 +76,8 @@ pub struct Attempt {
     /// The keys that are still to be locked.
     pending: BTreeSet<Id>,
     premises: Premises,
+    /// The same, as its intents have them.
+    stored: Premises,
     /// In the order of their `keys`.
     locks: Vec<Lock>,
     keys: SortedIds,
@@ -114,19 +116,18 @@ impl Attempt {
             new.is_deadline_shared |= has_several && new.deadline().is_some();
             Lock { key, ballot, old: version, new }
         };
-        let locks =
+        let locks: Vec<_> =
             if is_within_limit { locked.into_iter().map(lock).collect() } else { Vec::new() };
+        let count = locks.len().try_into().expect("keys are limited");
+        let premises = Premises { unlocked, deadline, locks: count, summary: None };
         Self {
             phase: if is_within_limit { Phase::Locking } else { ABORTED },
             id,
             limit: entry.limit,
             pending: locks.iter().map(|lock| lock.key).collect(),
             keys: locks.iter().map(|lock| lock.key).collect(),
-            premises: Premises {
-                unlocked,
-                deadline,
-                locks: locks.len().try_into().expect("keys are limited"),
-            },
+            stored: premises.as_stored(),
+            premises,
             locks,
             has_sent_commit: false,
             is_disclosed: false,
@@ -157,7 +158,7 @@ impl Attempt {
             .flat_map(|it| [&it.old, &it.new])
             .for_each(Version::prefetch);
         let Lock { ballot, old, new, .. } = self.locks[place].clone();
-        Some((ballot, Intent { id: self.id, old, new, premises: self.premises.as_stored() }))
+        Some((ballot, Intent { id: self.id, old, new, premises: self.stored.clone() }))
     }
 
     /// Whether it has an intent for the key.

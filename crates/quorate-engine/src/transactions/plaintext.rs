@@ -81,8 +81,25 @@ enum Extras<'a> {
 #[allow(clippy::large_enum_variant, reason = "it lives only while a plaintext is coded")]
 enum Lock<'a> {
     None,
-    Intent { id: AttemptId, new: Outline<'a>, source: Source, premises: Cow<'a, Premises> },
+    Intent { id: AttemptId, new: Outline<'a>, source: Source, premises: StoredPremises<'a> },
     Old(OldId),
+}
+
+/// They are the last field. Any summary follows them, where others have padding or nothing.
+struct StoredPremises<'a>(Cow<'a, Premises>);
+
+impl BorshSerialize for StoredPremises<'_> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.0.serialize(writer)?;
+        if self.0.summary.is_some() { self.0.summary.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl StoredPremises<'_> {
+    fn take(rest: &mut &[u8]) -> Option<Self> {
+        let listed = take(rest)?;
+        Some(Self(Cow::Owned(Premises { summary: take::<Option<_>>(rest).flatten(), ..listed })))
+    }
 }
 
 /// Where an intent's new value is.
@@ -146,7 +163,7 @@ impl<'a> Lock<'a> {
             0 => Self::None,
             1 => {
                 let (id, new, source) = (take(rest)?, Outline::take(rest)?, take(rest)?);
-                Self::Intent { id, new, source, premises: Cow::Owned(take(rest)?) }
+                Self::Intent { id, new, source, premises: StoredPremises::take(rest)? }
             }
             2 => Self::Old(take(rest)?),
             _ => return None,
@@ -255,7 +272,8 @@ impl<N: AsRef<[u8]>> Plaintext<N> {
             && match &self.body {
                 Body::Plain(version) | Body::OldIntent(_, version) => fits(version),
                 Body::Intent(it) => {
-                    fits(&it.old) && fits(&it.new) && it.premises.unlocked.len() <= MAX_UNLOCKED
+                    let most = if it.premises.summary.is_some() { 0 } else { MAX_UNLOCKED };
+                    fits(&it.old) && fits(&it.new) && it.premises.unlocked.len() <= most
                 }
             }
     }
@@ -278,7 +296,8 @@ impl<N: AsRef<[u8]>> Plaintext<N> {
                     Source::Shared => {}
                     Source::Delta(delta) => parts.extend(delta.literals(value(new))),
                 }
-                let (new, premises) = (Outline::of(new, origin), Cow::Borrowed(premises));
+                let (new, premises) =
+                    (Outline::of(new, origin), StoredPremises(Cow::Borrowed(premises)));
                 (old, Lock::Intent { id: *id, new, source, premises })
             }
         };
@@ -333,7 +352,7 @@ impl Plaintext {
                     id,
                     old: version,
                     new,
-                    premises: premises.into_owned(),
+                    premises: premises.0.into_owned(),
                 }))
             }
         };

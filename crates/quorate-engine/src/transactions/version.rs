@@ -6,6 +6,7 @@ use bytes::Bytes;
 use super::status::AttemptId;
 use super::upgrade::OldId;
 use crate::envelope::Content;
+use quorate_protocol::crypto::{Digest, HashDomain};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::prefetch::prefetch_start;
@@ -23,6 +24,12 @@ pub enum Stamp {
     Written(Ballot),
     /// The key had no write, and any that it once had was dropped under this horizon.
     Missing(Horizon),
+}
+
+impl Stamp {
+    fn written_at(self) -> Option<Ballot> {
+        if let Self::Written(ballot) = self { Some(ballot) } else { None }
+    }
 }
 
 /// What a key holds between two callers' writes. Locks, rollbacks and tidying keep its stamp.
@@ -103,8 +110,7 @@ impl Version {
 
     /// Its history.
     pub fn history(&self) -> History {
-        let written_at = if let Stamp::Written(ballot) = self.stamp { Some(ballot) } else { None };
-        History { written_at, script_time: self.script_time }
+        History { written_at: self.stamp.written_at(), script_time: self.script_time }
     }
 
     /// When its value expires.
@@ -179,15 +185,52 @@ pub struct Premises {
     pub deadline: Option<Micros>,
     /// How many keys it locks before it checks these. Its entry may list more.
     pub locks: u16,
+    /// Present if an intent has it in place of the keys. Releases up to 0.5.0 neither write nor read it.
+    #[borsh(skip)]
+    pub summary: Option<Summary>,
+}
+
+/// Stands for premises that are too many to list. The attempt's entry names their keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    /// The hash of each key, the ballot of its version if it has one, and whether it was live.
+    digest: Digest,
+    /// The lowest watermark among the missing keys.
+    watermark: Option<Ballot>,
+    /// See [`Premises::deadline`].
+    pub deadline: Option<Micros>,
+}
+
+impl Summary {
+    fn digest(premises: &[Premise]) -> Digest {
+        let version = |it: &Premise| (it.key, it.stamp.written_at(), it.was_live);
+        Digest::of(HashDomain::Premises, &Vec::from_iter(premises.iter().map(version)))
+    }
+
+    /// Whether these `later` reads, in the order of their keys, are of the same keys and [confirm](Premise::holds)
+    /// each premise.
+    pub fn is_confirmed_by(&self, later: &[Premise]) -> bool {
+        let is_kept = |it: &Premise| match it.stamp {
+            Stamp::Written(_) => true,
+            Stamp::Missing(horizon) => horizon.clock == 0 || Some(horizon.ballot) <= self.watermark,
+        };
+        Self::digest(later) == self.digest && later.iter().all(is_kept)
+    }
 }
 
 impl Premises {
-    /// What the attempt's intents say of them. If the keys are too many to list, no reader can check them, so
-    /// the intents name a deadline that has passed. Every reader then waits for the decision.
+    /// What the attempt's intents say of them. If the keys are too many to list, the intents name a deadline that
+    /// has passed, so that a get waits for the decision unless it checks their summary.
     #[must_use]
     pub fn as_stored(&self) -> Self {
         if self.unlocked.len() > MAX_UNLOCKED {
-            return Self { unlocked: Vec::new(), deadline: Some(0), locks: self.locks };
+            let missing = self.unlocked.iter().filter(|it| it.stamp.written_at().is_none());
+            let summary = Some(Summary {
+                digest: Summary::digest(&self.unlocked),
+                watermark: missing.map(|it| it.watermark).min(),
+                deadline: self.deadline,
+            });
+            return Self { unlocked: Vec::new(), deadline: Some(0), locks: self.locks, summary };
         }
         self.clone()
     }

@@ -19,7 +19,8 @@ fn of(body: Body) -> Plaintext {
 
 fn locked(old: Version, new: Version, unlocked: usize) -> Body {
     let premise = seen(Z, Version::missing(horizon(1, 2))).premise();
-    let premises = Premises { unlocked: vec![premise; unlocked], deadline: Some(5), locks: 2 };
+    let premises =
+        Premises { unlocked: vec![premise; unlocked], deadline: Some(5), locks: 2, summary: None };
     Body::Intent(Box::new(Intent { id: ID, old, new, premises }))
 }
 
@@ -85,6 +86,18 @@ fn the_largest_writes_fit_their_bounds() {
     assert_eq!(length(locked(old.clone(), new, MAX_UNLOCKED)), MAX_PLAINTEXT);
     // A renewal holds its value once.
     assert!(length(locked(old.clone(), old, 0)) <= MAX_VALUE * 9 / 8);
+}
+
+#[test]
+fn a_summary_lies_where_earlier_releases_expect_padding() {
+    let Body::Intent(mut intent) = locked(deleted(1), deleted(2), MAX_UNLOCKED + 1) else { return };
+    intent.premises = intent.premises.as_stored();
+    let with = round_trip(&of(Body::Intent(intent.clone())));
+    let summary = encode(&intent.premises.summary.take());
+    let without = round_trip(&of(Body::Intent(intent)));
+    let place = with.iter().zip(&without).position(|(a, b)| a != b).unwrap();
+    assert_eq!((with[place], &with[place..][..summary.len()]), (1, &summary[..]));
+    assert!(without[place..without.len() - 5].iter().all(|byte| *byte == 0));
 }
 
 fn holding(bytes: &[u8]) -> Version {

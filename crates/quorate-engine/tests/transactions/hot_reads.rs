@@ -264,12 +264,6 @@ fn deletes_large_busy_keys(count: usize) -> bool {
 }
 
 #[test]
-fn puts_do_not_starve_a_transaction_whose_busy_keys_hold_under_16_mib() {
-    assert!(deletes_large_busy_keys(15));
-}
-
-#[test]
-#[should_panic(expected = "the puts have starved it")]
-fn known_issue_puts_starve_a_transaction_whose_busy_keys_hold_over_16_mib() {
-    assert!(deletes_large_busy_keys(18), "the puts have starved it");
+fn puts_do_not_starve_a_transaction_whose_busy_keys_are_large() {
+    assert_eq!([15, 18, 30].map(deletes_large_busy_keys), [true; 3]);
 }

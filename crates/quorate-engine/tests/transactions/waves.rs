@@ -233,18 +233,67 @@ fn a_wave_of_reads_fetches_again_only_the_keys_that_have_changed() {
     }
 }
 
-/// No key has changed since, but its intent lists none of the hundred that it only read.
+/// What a reader finds in `total`, unless it times out.
+fn read_total(world: &mut World) -> Option<u8> {
+    let reader = world.client(false, PATIENCE);
+    let seen = world.wait(reader.snapshot(world.deadline(), names("total"))).ok()?;
+    Some(seen[0].content.as_ref().unwrap().bytes[0])
+}
+
+/// Its intent lists none of the hundred keys that it only read.
 #[test]
-#[should_panic(expected = "the reader waited")]
-fn known_issue_a_reader_waits_for_a_crashed_wave() {
+fn no_reader_waits_for_a_crashed_wave() {
     let (mut world, client) = warm();
     world.hold(|_, ask| ask == Ask::Commit);
     drop(wave(&world, &client));
     world.pass(20 * MILLISECOND);
     world.crash();
-    world.pass(20 * SECOND);
-    let reader = world.client(false, PATIENCE);
-    world.wait(reader.snapshot(world.deadline(), names("total"))).expect("the reader waited");
+    assert!(world.is_locked("total"));
+    assert_eq!(read_total(&mut world), Some(1));
+}
+
+/// Whoever has seen the change would otherwise find a total from before the wave, which has not seen it.
+#[test]
+fn no_reader_passes_a_paused_wave_whose_read_key_has_changed_or_expired() {
+    for changed in ["price", "k7", ""] {
+        let (mut world, client) = warm();
+        let deadline = changed.is_empty().then_some(world.time + 2 * SECOND);
+        world.wait(world.set(&client, "price", (1, deadline))).unwrap();
+        world.pass(SECOND);
+        world.hold(|_, ask| ask == Ask::Commit);
+        drop(wave(&world, &client));
+        world.pass(20 * MILLISECOND);
+        changed.split_whitespace().for_each(|key| world.put(key, vec![10]));
+        world.pass(2 * SECOND);
+        assert_eq!(read_total(&mut world), None, "{changed}");
+        world.heal();
+        assert_eq!(total(&mut world), 2);
+    }
+}
+
+/// It has locked a second key, whose value then expires. Or it lacks that lock, and a key that it read changes.
+#[test]
+fn a_reader_passes_a_crashed_wave_that_lacks_a_lock_but_none_that_a_deadline_has_overtaken() {
+    for has_lock in [true, false] {
+        let (mut world, client) = warm();
+        let deadline = has_lock.then_some(world.time + 2 * SECOND);
+        world.wait(world.set(&client, "lease", (1, deadline))).unwrap();
+        world.pass(SECOND);
+        let lease = id(Space::User, b"lease");
+        world.hold(move |key, ask| {
+            ask == Ask::Commit || !has_lock && (key, ask) == (lease, Ask::Lock)
+        });
+        let others = Vec::from_iter((0..100).map(|key| format!("k{key}"))).join(" ");
+        let mut keys = declare(&format!("total lease {others}"));
+        keys[2..].iter_mut().for_each(|key| key.may_write = false);
+        drop(client.transact_declared(world.deadline(), keys, |all| all[..2].fill(None)));
+        world.pass(20 * MILLISECOND);
+        world.crash();
+        (!has_lock).then(|| world.put("k7", vec![10]));
+        world.pass(2 * SECOND);
+        assert!(world.is_locked("total") && world.is_locked("lease") == has_lock);
+        assert_eq!(read_total(&mut world), (!has_lock).then_some(1));
+    }
 }
 
 /// Each of 48 connections reads 27 of 5,000 keys and writes five, again and again.

@@ -93,6 +93,7 @@ pub(super) struct Transactions {
     /// Who waits for a status record, and for the gets of an attempt's unlocked keys.
     reads: Waiters<u8, StatusCopy>,
     checks: Waiters<(u8, Serial), Checks>,
+    summaries: Waiters<(u8, Serial), bool>,
     /// The same for 0.3.0's records, and those of them that have nothing left to finish.
     old_reads: Waiters<(u8, bool), Rc<OldStatus>>,
     old_checks: Waiters<OldId, bool>,
@@ -115,6 +116,7 @@ impl Transactions {
             copies_forgotten: 0,
             reads: Waiters::new(),
             checks: Waiters::new(),
+            summaries: Waiters::new(),
             old_reads: Waiters::new(),
             old_checks: Waiters::new(),
             old_swept: BTreeSet::new(),

@@ -3,6 +3,8 @@
 //! A writer that finds a value expired deletes it before it answers, so that no clock can bring it back.
 //! A reader can't, and calls it expired only once every right clock has passed the deadline.
 
+mod summary;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -245,6 +247,12 @@ async fn glance(
                         (intent.old.clone(), None)
                     }
                     (ReadStep::Found(version), times) => (version.clone(), times),
+                    (ReadStep::Wait, _) if role == Role::Assuming => {
+                        match Box::pin(summary::pass(handle, (key, &intent), &mut clock)).await? {
+                            Some(times) => (intent.old.clone(), Some(times)),
+                            None => return Ok((Glance::Locked(intent.id), Vec::new())),
+                        }
+                    }
                     (ReadStep::Wait, _) => return Ok((Glance::Locked(intent.id), Vec::new())),
                     (ReadStep::Lost, _) => return Err(Cause::BadStatus.into()),
                     _ => continue,

@@ -66,6 +66,21 @@ impl Waits {
     }
 }
 
+/// A process may live for one call, so an attempt that is past its limit gets only the least.
+fn patience_for(handle: &Handle, id: AttemptId) -> Micros {
+    handle.with(|it| {
+        let entry = it.statuses.copies.entry(id);
+        let entry = entry.filter(|entry| entry.limit.counter >= handle.now().wall);
+        entry.map_or(it.pace.least_patience, |entry| entry.patience.min(LONGEST_PATIENCE))
+    })
+}
+
+/// Whether the client has waited for an open attempt for as long as that has asked. This call did so from `began`.
+pub(super) fn seems_abandoned(handle: &Handle, id: AttemptId, began: Micros) -> bool {
+    let now = handle.now().steady;
+    now - handle.with(|it| it.waits.since(id, began, now)) >= patience_for(handle, id)
+}
+
 /// One call's wait for an attempt's decision.
 pub(super) struct Wait {
     pub(super) id: AttemptId,
@@ -94,18 +109,12 @@ impl Wait {
     /// Pauses before the next look. A writer aborts the attempt once that seems abandoned.
     pub(super) async fn go_on(&self, handle: &Handle) -> Result<(), Error> {
         let least = handle.with(|it| it.pace.least_patience);
-        // A process may live for one call, so an attempt that is past its limit gets only the least.
-        let patience = handle.with(|it| {
-            let entry = it.statuses.copies.entry(self.id);
-            let entry = entry.filter(|entry| entry.limit.counter >= handle.now().wall);
-            entry.map_or(least, |entry| entry.patience.min(LONGEST_PATIENCE))
-        });
+        let patience = patience_for(handle, self.id);
         let waited = handle.now().steady - self.began;
         handle.pause((waited / 8).clamp(patience / 2048, patience / 8)).await?;
-        let now = handle.now().steady;
         if handle.may_write()
-            && now - self.began >= least / 16
-            && now - handle.with(|it| it.waits.since(self.id, self.began, now)) >= patience
+            && handle.now().steady - self.began >= least / 16
+            && seems_abandoned(handle, self.id, self.began)
         {
             status::edit(handle, self.id.record, Edit::Abort(self.id.serial)).await?;
         }

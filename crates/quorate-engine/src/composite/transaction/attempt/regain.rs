@@ -7,8 +7,8 @@ use std::pin::pin;
 
 use super::keys::{Keeping, Key, Keys};
 use super::{Halt, Owner};
+use crate::composite::held;
 use crate::composite::transaction::scheduler::MAX_MERGED_KEYS;
-use crate::composite::{calls, held};
 use crate::transactions::version::Stamp;
 use quorate_protocol::record::Id;
 
@@ -64,14 +64,9 @@ impl Owner {
         let all_fit = (prepared().count() <= MAX_MERGED_KEYS || !busy.is_empty())
             && prepared().map(|(_, key)| key.bytes()).sum::<usize>() <= held::WAVE_BYTES
             && prepared().all(|(id, _)| has_room(id));
-        let mut bytes = 0;
-        let busy = busy.into_iter().take_while(|id| {
-            bytes += keys[id].bytes();
-            bytes <= calls::BYTES
-        });
         let others = prepared().filter(|_| all_fit).map(|(id, _)| (*id, Keeping::UnlessCongested));
         let mut chosen = BTreeMap::from_iter(others);
-        chosen.extend(busy.map(|id| (id, Keeping::Always)));
+        chosen.extend(busy.into_iter().map(|id| (id, Keeping::Always)));
         chosen
     }
 }
