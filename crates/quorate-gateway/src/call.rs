@@ -18,7 +18,7 @@ use crate::limits::ALLOWANCE;
 use crate::listing::Listing;
 use crate::order::SUPERSEDED;
 use crate::outcome::{FAILED_WATCH, Failure, NO_ROOM, OVERDUE};
-use crate::reading::EarlyReading;
+use crate::reading::{EarlyReading, last_expiry};
 use crate::resources::Resources;
 use crate::resp::Reply;
 use crate::snapshot::Snapshot;
@@ -212,8 +212,9 @@ async fn run_quickly(
                     contents: &mut [_],
                     annotations: &mut [_],
                     written: &mut [_],
-                    _: &mut [_]| {
+                    histories: &mut [_]| {
         let mut transaction = transaction.lock().expect("a panic ends the call");
+        transaction.last_expiry = last_expiry(contents, histories);
         if let Some(reading) = &mut reading {
             transaction.set_time(ready!(reading.poll(cx))?);
         }

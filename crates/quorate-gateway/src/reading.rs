@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
-use quorate_client::{Client, Error};
-use quorate_engine::client::Times;
+use quorate_client::{Client, Error, History};
+use quorate_commands::Value;
+use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::{Micros, Now};
 use tokio::time::Instant;
 
@@ -54,6 +55,19 @@ impl Reading {
     }
 }
 
+/// The latest deadline of the keys that a run is shown as expired. An attempt may show one so ahead of its deadline, and
+/// then commits only after that.
+pub(crate) fn last_expiry(values: &[Option<Value>], histories: &[History]) -> Option<Micros> {
+    let absent = values.iter().zip(histories).filter(|(value, _)| value.is_none());
+    absent.filter_map(|(_, history)| history.script_time).max()
+}
+
+/// A run's `times`, which are no earlier than its [`last_expiry`]. Only a thief stores one beyond the tolerance.
+pub(crate) fn no_earlier(times: Times, expiry: Option<Micros>) -> Times {
+    let ahead = times.later..times.later + CLOCK_TOLERANCE;
+    Times { later: expiry.filter(|it| ahead.contains(it)).unwrap_or(times.later), ..times }
+}
+
 /// A reading that is taken beside a transaction's first round, and so costs none.
 pub(crate) struct EarlyReading(MaybeDone<BoxFuture<'static, Result<Reading, Error>>>);
 
@@ -81,4 +95,15 @@ impl BorshDeserialize for Reading {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(Self { times: Times::deserialize_reader(reader)?, at: Instant::now() })
     }
+}
+
+#[test]
+fn a_run_is_no_earlier_than_the_deadlines_of_the_keys_that_it_finds_expired() {
+    let later = |value: Option<Value>, time| {
+        let expiry =
+            last_expiry(&[value], &[History { written_at: None, script_time: Some(time) }]);
+        no_earlier(Times { earlier: 90, later: 100 }, expiry).later
+    };
+    assert_eq!([50, 150, 100 + CLOCK_TOLERANCE].map(|time| later(None, time)), [100, 150, 100]);
+    assert_eq!(later(Some(Value::string(Bytes::new())), 150), 100);
 }

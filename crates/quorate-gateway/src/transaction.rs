@@ -21,7 +21,7 @@ use crate::effort::{Allows, Effort};
 use crate::judge::Judge;
 use crate::order::{Cutoffs, Reach, Received};
 use crate::outcome::Failure;
-use crate::reading::Reading;
+use crate::reading::{Reading, no_earlier};
 use crate::resp::Reply;
 use crate::scripts::Eval;
 use crate::unsettled::Unsettled;
@@ -87,6 +87,8 @@ pub(crate) struct Transaction {
     pub(crate) is_merged: bool,
     /// Whether it fails where a snapshot would lock the keys that keep changing. A merged one always does.
     pub(crate) spares_locks: bool,
+    /// [That](crate::reading::last_expiry) of its next run.
+    pub(crate) last_expiry: Option<Micros>,
     /// In a wave, how large its connection's recent values were. That spares the rounds which would learn it.
     pub(crate) expected_bytes: Option<u32>,
     /// In a wave, whether smaller waves would have to share its timeout.
@@ -449,7 +451,7 @@ impl Transaction {
         if !self.is_admitted(writable.map(|(_, annotation)| annotation)) {
             return Err(Halt::Superseded);
         }
-        let times = self.reading.as_ref().map(Reading::now);
+        let times = self.reading.map(|it| no_earlier(it.now(), self.last_expiry));
         let mut cells = Vec::from_iter(
             contents.iter().map(|value| Cell::new(value.clone(), times).with_pages(pages)),
         );

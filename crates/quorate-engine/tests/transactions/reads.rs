@@ -301,6 +301,26 @@ fn keys_that_all_change_now_and_then_are_locked_together_after_two_passes() {
     assert_eq!((&asked.lock().unwrap()[..], rounds), (&[30, 30][..], [Some(3), Some(1)]));
 }
 
+#[test]
+fn a_snapshot_that_locks_its_busy_keys_stores_nothing_for_the_missing_ones() {
+    let mut world = World::new();
+    let reader = world.client(true, PATIENCE);
+    let gets = first_reads(&world, "a b c missing");
+    let locker: Locker = Box::new(|_, _| std::future::ready(Ok(None)).boxed());
+    let mut read = reader.snapshot_with(world.deadline(), gets, Keep::Value, Some(locker));
+    let missing = crate::world::id(quorate_engine::envelope::Space::User, b"missing");
+    world.hold(move |key, ask| {
+        assert!(key != missing || !ask.saves(), "it has stored a record");
+        false
+    });
+    let ended = (0..100).find_map(|turn| {
+        ["a", "b", "c"].into_iter().for_each(|key| world.put(key, vec![turn]));
+        world.pass(MILLISECOND);
+        (&mut read).now_or_never()
+    });
+    assert_eq!(ended.unwrap().unwrap()[3].content, None);
+}
+
 /// `hot` changes in every round, and `warm` once.
 #[test]
 fn one_hot_key_starves_no_readers_multi_get() {

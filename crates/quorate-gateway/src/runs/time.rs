@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::call::first_name;
 use super::run::{Ran, Shown};
 use super::threads::Job;
-use crate::reading::Reading;
+use crate::reading::{Reading, last_expiry, no_earlier};
 use crate::resources::Resources;
 
 /// The longest that a run waits for the time of its [`Aim`]. After that its attempt would go on without it.
@@ -76,6 +76,7 @@ pub(super) async fn run(
 ) -> Ran {
     let Some(clock) = clock else { return job.run(&shown, || None).await };
     let scripts = job.scope.transaction.scripts().count() as Micros;
+    let expiry = last_expiry(&shown.values, &shown.histories);
     let pass = async |time: Micros| {
         if let Some(left) = time.checked_sub(clock.now().later) {
             _ = job.spawn(async move { sleep(Duration::from_micros(left + 1)).await }).await;
@@ -84,7 +85,7 @@ pub(super) async fn run(
     // The times that the next run must have, if not the present.
     let (mut chosen, mut aimed) = (None::<Times>, None);
     loop {
-        let times = move || chosen.or_else(|| Some(reserve(clock, scripts)));
+        let times = move || chosen.or_else(|| Some(no_earlier(reserve(clock, scripts), expiry)));
         chosen = match job.run(&shown, times).await {
             Ran::TooEarly(stored) => {
                 pass(stored).await;

@@ -324,8 +324,11 @@ impl Passes<'_> {
         Ok(())
     }
 
+    /// It leaves out the missing keys, since a lock would leave a tombstone on each.
     fn note_busy<'k>(&self, keys: impl IntoIterator<Item = &'k usize>) {
-        let (ids, now) = (keys.into_iter().map(|&key| self.keys[key].0), self.handle.now());
+        let is_missing = |it: &Version| it.content.is_none() && it.history().written_at.is_none();
+        let written = keys.into_iter().filter(|&&key| !is_missing(&self.seen[key].version));
+        let (ids, now) = (written.map(|&key| self.keys[key].0), self.handle.now());
         self.handle.with(|it| it.scheduler.note_contention(ids, now.steady));
     }
 
