@@ -1,10 +1,13 @@
 //! Attempts whose keys keep expiring take little longer than others.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use quorate_engine::composite::{Committed, Declared, Keep, PATIENCE, Spawned, Spawner};
-use quorate_engine::envelope::Content;
+use quorate_engine::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::world::{Ask, World, declare};
+use crate::world::{Ask, World, declare, id};
 
 /// A client whose keys from `k0` on expire `apart`, beginning now. A round takes 40 ms.
 fn expiring(keys: u64, apart: Micros) -> (World, Spawner, Vec<Declared>) {
@@ -169,16 +172,30 @@ fn a_renewal_beside_many_reads_keeps_its_keys() {
 /// The other transaction is held up at its locks until its own key has expired, and the two are then merged.
 #[test]
 fn a_renewal_does_not_share_the_lead_of_a_transaction_that_was_overtaken() {
-    let (mut world, client, _) = expiring(0, 0);
-    let (round, soon) = (world.round_trip, world.time + 2 * SECOND);
-    world.wait(world.set(&client, "limit", (1, Some(soon)))).unwrap();
-    world.wait(world.set(&client, "lock owner", (1, Some(soon + 7 * round)))).unwrap();
-    world.pass(soon - world.time - 3 * round);
-    world.hold(|_, ask| ask == Ask::Lock);
-    let other = world.set(&client, "limit shop", (2, None));
-    world.pass(3 * round);
-    let renewal = renew(&world, &client, declare("shop lock owner"));
-    world.heal();
-    assert!(world.wait(renewal).unwrap().unwrap().value);
-    world.wait(other).unwrap();
+    for rounds in 4..16 {
+        let (mut world, client, _) = expiring(0, 0);
+        let (round, soon) = (world.round_trip, world.time + 2 * SECOND);
+        let due = soon + rounds * round;
+        world.wait(world.set(&client, "limit", (1, Some(soon)))).unwrap();
+        world.wait(world.set(&client, "lock owner", (1, Some(due)))).unwrap();
+        world.pass(soon - world.time - 3 * round);
+        world.hold(|_, ask| ask == Ask::Lock);
+        let other = world.set(&client, "limit shop", (2, None));
+        world.pass(3 * round);
+        let renewal = renew(&world, &client, declare("shop lock owner"));
+        let (lock, is_sent) = (id(Space::User, b"lock"), Rc::new(Cell::new(false)));
+        let own = is_sent.clone();
+        world.hold(move |key, ask| {
+            own.set(own.get() || (key, ask) == (lock, Ask::Prepare));
+            false
+        });
+        while !is_sent.get() {
+            world.pass(MILLISECOND);
+        }
+        // It has a round each to prepare and to lock.
+        let is_in_time = world.time + 2 * round < due;
+        assert!(world.wait(renewal).unwrap().unwrap().value || !is_in_time, "{rounds}");
+        assert!(is_in_time || rounds < 12);
+        world.wait(other).unwrap();
+    }
 }

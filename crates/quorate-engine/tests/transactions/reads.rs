@@ -308,7 +308,7 @@ fn a_snapshot_that_locks_its_busy_keys_stores_nothing_for_the_missing_ones() {
     let gets = first_reads(&world, "a b c missing");
     let locker: Locker = Box::new(|_, _| std::future::ready(Ok(None)).boxed());
     let mut read = reader.snapshot_with(world.deadline(), gets, Keep::Value, Some(locker));
-    let missing = crate::world::id(quorate_engine::envelope::Space::User, b"missing");
+    let missing = id(Space::User, b"missing");
     world.hold(move |key, ask| {
         assert!(key != missing || !ask.saves(), "it has stored a record");
         false
@@ -319,6 +319,27 @@ fn a_snapshot_that_locks_its_busy_keys_stores_nothing_for_the_missing_ones() {
         (&mut read).now_or_never()
     });
     assert_eq!(ended.unwrap().unwrap()[3].content, None);
+}
+
+/// The turn of `c` never comes, and those that the snapshot has keep the puts of the other keys waiting.
+#[test]
+fn a_snapshot_that_lacks_a_turn_reads_its_keys_while_they_are_held_still() {
+    let mut world = World::new();
+    let reader = world.client(true, PATIENCE);
+    let gets = first_reads(&world, "a b c");
+    let mut read = reader.snapshot_after(world.deadline(), gets, Keep::Value);
+    let last = id(Space::User, b"c");
+    world.hold(move |key, ask| (key, ask) == (last, Ask::Prepare));
+    let ended = (0..40).find_map(|turn| {
+        ["a", "b"].into_iter().for_each(|key| world.put(key, vec![turn]));
+        world.pass(MILLISECOND);
+        (&mut read).now_or_never()
+    });
+    let seen = ended.expect("it has waited for the turn").unwrap();
+    assert!(seen[0].content.is_some() && seen[0].content == seen[1].content);
+    assert!(world.is_putting("a"));
+    world.pass(PATIENCE / 2);
+    assert!(!world.is_putting("a"), "it has kept its turns");
 }
 
 /// `hot` changes in every round, and `warm` once.

@@ -6,17 +6,18 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::TryFutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Either, select};
 
 use super::reading::Marked;
 use super::scheduler::{self, Claim, Shown};
-use super::{Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, reading};
+use super::{Commitment, Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, reading};
 use crate::client::{Cause, Operation};
 use crate::composite::executor::{Handle, Terms, all};
 use crate::composite::held::Held;
@@ -207,7 +208,7 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
         } else if may_give_up {
             return Err(Cause::Locked.into());
         } else if handle.may_write() && keys.len() <= MAX_TRANSACTION_KEYS && are_small(live) {
-            return Box::pin(read_locked(handle, keys)).await;
+            return Box::pin(read_locked(handle, keys, Commitment::default())).await;
         }
     }
     if may_give_up {
@@ -216,7 +217,8 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
         return Err(Cause::Locked.into());
     }
     let seen = snapshot.into_last().into_iter().map(Shown::from).collect();
-    let passes = Passes { handle, keys, keep: Keep::Value, locker: None, sizes: Vec::new(), seen };
+    let (keep, (locker, sizes, pass_time)) = (Keep::Value, Default::default());
+    let passes = Passes { handle, keys, keep, locker, sizes, seen, pass_time };
     Box::pin(passes.finish()).await
 }
 
@@ -231,9 +233,10 @@ pub(super) async fn after_gets(
         (name, it.bytes_read(), Shown { version, public: it.version })
     };
     let (names, sizes, seen): (Vec<_>, _, _) = gets.into_iter().map(first).collect();
-    let seen = Passes { handle, keys: &keys_of(handle, &names), keep, locker, sizes, seen }
-        .finish()
-        .await?;
+    let seen =
+        Passes { handle, keys: &keys_of(handle, &names), keep, locker, sizes, seen, pass_time: 0 }
+            .finish()
+            .await?;
     Ok(seen.into_iter().map(Seen::from).collect())
 }
 
@@ -247,6 +250,8 @@ struct Passes<'a> {
     sizes: Vec<usize>,
     /// Each key's last read.
     seen: Vec<Shown>,
+    /// How long the last pass took.
+    pass_time: Micros,
 }
 
 impl Passes<'_> {
@@ -276,6 +281,7 @@ impl Passes<'_> {
         for pass in 0.. {
             let asked = self.handle.now().steady;
             let again = self.read(&still).await?;
+            self.pass_time = self.handle.now().steady - asked;
             let changed = self.replace(&still, again);
             if changed.is_empty() {
                 break;
@@ -346,7 +352,33 @@ impl Passes<'_> {
             };
             return Ok(found.into_iter().map(show).collect());
         }
-        read_locked(self.handle, &named).await
+        let commitment = Commitment::default();
+        let locked = pin!(read_locked(self.handle, &named, commitment.clone()));
+        match select(locked, pin!(self.read_once_still(keys))).await {
+            Either::Left((locked, _)) => locked,
+            Either::Right((still, _)) => {
+                commitment.give_up();
+                Ok(still)
+            }
+        }
+    }
+
+    /// Ends once two passes agree, which it tries for a third of the time. An attempt that waits for the last of its
+    /// turns holds the other keys still, and may itself be in the way of the rival that has that one.
+    async fn read_once_still(&self, keys: &[usize]) -> Vec<Shown> {
+        let handle = self.handle;
+        let mut pause = 4 * self.pass_time.max(handle.with(|it| it.pace.round));
+        while handle.pause(pause).await.is_ok() {
+            let began = handle.now().steady;
+            let Ok(first) = self.read(keys).await else { break };
+            let first = Vec::from_iter(first.into_iter().map(|it| it.public));
+            let Ok(second) = self.read(keys).await else { break };
+            if !first.into_iter().zip(&second).any(|(first, it)| has_changed(first, it.public)) {
+                return second;
+            }
+            pause = 2 * (handle.now().steady - began);
+        }
+        std::future::pending().await
     }
 
     fn named(&self, keys: &[usize]) -> Vec<Key<'_>> {
@@ -404,7 +436,11 @@ impl Passes<'_> {
 }
 
 /// Reads the keys in a transaction that locks them and changes nothing.
-async fn read_locked(handle: &Handle, keys: &[Key<'_>]) -> Result<Vec<Shown>, Error> {
+async fn read_locked(
+    handle: &Handle,
+    keys: &[Key<'_>],
+    commitment: Commitment,
+) -> Result<Vec<Shown>, Error> {
     let distinct = BTreeSet::from_iter(keys.iter().map(|key| key.1));
     let declared = |name: &[u8]| Declared::<record::Version> {
         name: name.to_vec(),
@@ -419,7 +455,8 @@ async fn read_locked(handle: &Handle, keys: &[Key<'_>]) -> Result<Vec<Shown>, Er
         own.set(shown.to_vec());
         Poll::Ready(Ok(Some(vec![None; shown.len()])))
     };
-    scheduler::submit(&handle, claims, Rc::new(RefCell::new(function)), Default::default()).await?;
+    let standing = (Default::default(), commitment);
+    scheduler::submit(&handle, claims, Rc::new(RefCell::new(function)), standing).await?;
     let found = BTreeMap::from_iter(distinct.into_iter().zip(last.take()));
     Ok(keys.iter().map(|key| found[key.1].clone()).collect())
 }
