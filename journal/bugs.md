@@ -54,7 +54,6 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
 | Void writes | On unmarked copies that pass for a power cut, an unfinished write can block its key once a namespace has had over 8,192 writers | [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
-| Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
 | Untraced seeds | Of 125,000 new seeds, 23 stalled, 17 of them in a merge. The rows on one stalled namespace, unreadable tops and lost votes have the traced causes | No fix: [stalled-seeds](stalled-seeds.md#the-sweeps-of-050) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or reboot can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
@@ -85,7 +84,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 |  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bugs/empty-export-of-the-first-release.md) |
 | B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
-|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired. It always does for a pipeline's wave that read over 32 keys: after all gateways died, 2,624 of 3,782 gets were refused, and [none before the speed work](testing-the-speed-work.md#one-cost) | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
+|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired. It also does for a wave of over 32 unlocked keys whose [summary](bugs/reader-waits-for-a-crashed-wave.md) its entry does not match | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
 | D8 | Writes that are under way when a namespace fills can take it past its quota, by as much as its overdraft | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md) |
 | K34 | Hostile writers with no quota can fill the replicas that have room, if they have several namespaces or the only one, or the disks are unequal, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md) |
 

@@ -18,7 +18,7 @@ Safety rests on the validation alone. A turn only makes it likely to pass, so a 
 
 The intents name a deadline of zero in place of the list. Gets and backups already wait for an attempt whose deadline has passed, so they needed no new rule, and the format no new field.
 
-Only a caller that merges its commands gets this. **If its gateway dies, a reader's credential waits at those keys until a writer or a sweep comes.** With every gateway killed amid such pipelines, 2,624 of a reader's 3,782 gets were refused, where none had been.
+Only a caller that merges its commands gets this. **If its gateway dies, a reader's credential waits at those keys until a writer or a sweep comes.** With every gateway killed amid such pipelines, 2,624 of a reader's 3,782 gets were refused, where none had been. [A summary in the intents](bugs/reader-waits-for-a-crashed-wave.md) has since ended that.
 
 ## What it gains
 

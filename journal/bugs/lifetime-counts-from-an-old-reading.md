@@ -49,3 +49,15 @@ of 2 s on a busy host, before and after all of the fixes to expiry and transacti
 | multi-get.toml | 381, 544, 673 | 381, 722, 673 |
 | transfer.toml | 927, 1,795, 1,955 | 872, 2,026, 1,935 |
 | merchant.toml, with 256 in flight, which overloads both | 35, 71, 82 | 43, 91, 69 |
+
+## A third look
+
+These were weighed on paper for 0.5.1, and none was built.
+
+| Option | Why not |
+|---|---|
+| Renew the key after a slow write, by the time that it took | Its `PTTL` would rise with no command. The key may also have been found and then found expired, and must not come back |
+| Lock the key first, and choose the deadline at the commit | Gets would wait from the moment at which the lifetime begins, which is right. But each `SET ... EX` would take four rounds and a cleanup, and the commit or its reply can be just as slow |
+| Learn the clock's offset from earlier answers | If all answers take 30, a clock that is slow by 20 shows the same readings as a right one whose questions take 20 of those 30 |
+
+A caller can't tell a slow write from a slow reply, which shortens a lifetime in Redis too.

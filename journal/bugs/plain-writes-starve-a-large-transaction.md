@@ -17,4 +17,7 @@ Any other attempt runs as before. If it fails, the next one compares each key wi
 
 **Tests.** These failed before, in [hot_reads.rs](../../crates/quorate-engine/tests/transactions/hot_reads.rs): `puts_fail_no_attempt_that_reads_its_keys_in_waves`, `puts_do_not_starve_a_transaction_that_is_larger_than_its_clients_window` and `puts_do_not_starve_a_transaction_whose_idle_keys_are_large`.
 
-**The cost.** A transaction with waves that commits takes no more rounds than before. One that writes nothing takes one more, and so does a congested client's retry on a busy key. Keys that hold over 16 MiB together, and all keep changing, can still starve a transaction.
+**The cost.** A transaction with waves that commits takes no more rounds than before. One that writes nothing takes one more, and so does a congested client's retry on a busy key. Keys that held over 16 MiB together, and all kept changing, could still starve a transaction.
+
+**The bound of 16 MiB was later deleted.** The attempt holds those values anyway, within its own limit, so the bound saved no memory. Without it a retry can send that many bytes past the window, if all of its keys have changed since its first try.
+`puts_do_not_starve_a_transaction_whose_busy_keys_are_large` was expected to fail at 18 MiB, and now passes at 30. It was not tried on real processes.

@@ -19,4 +19,4 @@ A member still leaves unseen if its key is due within a round, or within the tim
 
 **Cost.** A wave that writes keys with deadlines may be overtaken once before it has a lead, as in 0.5.0. A renewal that stays and then locks too late costs its attempt one try. Neither was timed.
 
-**What is left.** A renewal that is merged with members whom a deadline has overtaken shares their lead, as in 0.5.0. One in a transaction or wave that also reads over 32 other keys must still come three rounds early. [Its script](../../tests/known-issues/by-hand/a_renewal_beside_many_reads_loses_its_keys.py) shows that on 0.5.0 too.
+**What was left.** A renewal that was merged with members whom a deadline had overtaken shared their lead, as in 0.5.0. So did one that also read over 32 other keys. [A later fix](renewal-shares-a-lead.md) replaced the first row's rule, and ended both.

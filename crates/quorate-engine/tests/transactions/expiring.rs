@@ -190,10 +190,10 @@ fn a_renewal_does_not_share_the_lead_of_a_transaction_that_was_overtaken() {
             false
         });
         while !is_sent.get() {
-            world.pass(MILLISECOND);
+            world.pass(round);
         }
-        // It has a round each to prepare and to lock.
-        let is_in_time = world.time + 2 * round < due;
+        // It has been prepared, and has a round to lock and one to spare.
+        let is_in_time = world.time + 2 * round <= due;
         assert!(world.wait(renewal).unwrap().unwrap().value || !is_in_time, "{rounds}");
         assert!(is_in_time || rounds < 12);
         world.wait(other).unwrap();

@@ -5,9 +5,10 @@ use std::pin::pin;
 
 use futures_util::future::try_join;
 
-use super::keys::{Keeping, Key};
+use super::keys::{Keeping, Key, Keys};
 use super::{Halt, Owner};
-use crate::composite::transaction::scheduler::{Claim, Member, Shown};
+use crate::composite::held::WAVE_BYTES;
+use crate::composite::transaction::scheduler::{Claim, MAX_MERGED_KEYS, Member, Shown};
 use crate::composite::transaction::status::{self, Edit};
 use crate::error::Error;
 use crate::transactions::cleanup::Cleanup;
@@ -50,8 +51,10 @@ impl Owner {
             };
             let found = async {
                 let count = self.keys().all.len();
-                if let Some(first) = self.first_wave() {
-                    return Box::pin(self.find_in_waves((first, count))).await;
+                if let Some(first) = self.first_wave()
+                    && Box::pin(self.find_in_waves((first, count))).await?
+                {
+                    return Ok(());
                 }
                 let found = self.turns.find((0..count).map(|it| (it, Keeping::UnlessCongested)));
                 self.past_rivals(pin!(found), || id.get().is_some()).await
@@ -80,17 +83,31 @@ impl Owner {
         wide().map(|it| it.0).min().filter(|_| are_most())
     }
 
-    async fn find_in_waves(&self, (first, count): (usize, usize)) -> Result<(), Halt> {
+    /// It gives false if the first wave shows that all keys can go at once, and so keep their turns.
+    async fn find_in_waves(&self, (first, count): (usize, usize)) -> Result<bool, Halt> {
+        let is_first = Cell::new(true);
         let wave = async |places: Vec<usize>| {
             let found = self.turns.find(places.iter().map(|&place| (place, Keeping::Never)));
-            self.past_rivals(pin!(found), || true).await?;
+            self.past_rivals(pin!(found), || true).await.map_err(Some)?;
             let keys = &mut self.turns.keys_mut().all;
-            Ok::<_, Halt>(Vec::from_iter(places.iter().map(|&place| keys[place].found.take())))
+            let found = Vec::from_iter(places.iter().map(|&place| keys[place].found.take()));
+            let contents = found.iter().flatten().flat_map(|it| &it.version.content);
+            let likely = contents.map(|it| it.bytes.len()).sum::<usize>() * count / first;
+            let all_fit = is_first.take() && likely <= WAVE_BYTES && count <= MAX_MERGED_KEYS;
+            if all_fit { Err(None) } else { Ok(found) }
         };
         let held = self.keys().held.clone();
-        let found = held.sample_and_run((first, count), wave).await?;
-        self.turns.keys_mut().all.iter_mut().zip(found).for_each(|(key, found)| key.found = found);
-        Ok(())
+        let found = held.sample_and_run((first, count), wave).await;
+        let Keys { all, held, .. } = &mut *self.turns.keys_mut();
+        match found {
+            Ok(found) => all.iter_mut().zip(found).for_each(|(key, found)| key.found = found),
+            Err(Some(halt)) => return Err(halt),
+            Err(None) => {
+                held.clear();
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// How far ahead the attempt may take effect. It leaves itself time to lock, and more after each deadline that has
