@@ -134,13 +134,15 @@ fn a_renewal_that_is_in_time_keeps_its_keys() {
 fn many_locked_reads_leave_themselves_time_from_their_first_try() {
     let (mut world, client, mut keys) = expiring(300, 10 * MILLISECOND);
     keys.iter_mut().for_each(|key| key.may_write = false);
-    let (client, mut tries) = (client.locking_reads(true), 0);
-    let count = move |_: &mut [Option<Content>]| {
-        tries += 1;
-        tries
-    };
-    let ended = world.wait(client.transact_declared(world.deadline(), keys, count));
-    assert_eq!(ended.unwrap().unwrap().value, 1);
+    let tries = Rc::new(Cell::new(0));
+    let own = tries.clone();
+    world.hold(move |_, ask| {
+        own.set(own.get() + u32::from(ask == Ask::Open));
+        false
+    });
+    let client = client.locking_reads(true);
+    world.wait(client.transact_declared(world.deadline(), keys, |_| ())).unwrap().unwrap();
+    assert_eq!(tries.get(), 1);
 }
 
 /// Renews the last two of `keys`, and says whether it has found both.

@@ -321,25 +321,37 @@ fn a_snapshot_that_locks_its_busy_keys_stores_nothing_for_the_missing_ones() {
     assert_eq!(ended.unwrap().unwrap()[3].content, None);
 }
 
-/// The turn of `c` never comes, and those that the snapshot has keep the puts of the other keys waiting.
+/// A rival keeps the turn of `c`, and those that the snapshot has keep the puts of the other keys waiting.
 #[test]
 fn a_snapshot_that_lacks_a_turn_reads_its_keys_while_they_are_held_still() {
-    let mut world = World::new();
-    let reader = world.client(true, PATIENCE);
-    let gets = first_reads(&world, "a b c");
-    let mut read = reader.snapshot_after(world.deadline(), gets, Keep::Value);
-    let last = id(Space::User, b"c");
-    world.hold(move |key, ask| (key, ask) == (last, Ask::Prepare));
-    let ended = (0..40).find_map(|turn| {
-        ["a", "b"].into_iter().for_each(|key| world.put(key, vec![turn]));
-        world.pass(MILLISECOND);
-        (&mut read).now_or_never()
-    });
-    let seen = ended.expect("it has waited for the turn").unwrap();
-    assert!(seen[0].content.is_some() && seen[0].content == seen[1].content);
-    assert!(world.is_putting("a"));
-    world.pass(PATIENCE / 2);
-    assert!(!world.is_putting("a"), "it has kept its turns");
+    for has_gets in [true, false] {
+        let mut world = World::new();
+        let (reader, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+        world.hold(|_, ask| ask == Ask::Lock);
+        let _call = world.set(&rival, "c", (1, None));
+        world.pass(5 * MILLISECOND);
+        let mut keys = declare("a b c");
+        keys.iter_mut().for_each(|key| key.may_write = false);
+        let (deadline, gets) = (world.deadline(), first_reads(&world, "a b c"));
+        let are_equal = |all: &mut [Option<Content>]| all[0] == all[1];
+        let mut read = match has_gets {
+            true => (reader.snapshot_after(deadline, gets, Keep::Value))
+                .map(|seen| seen.map(|it| it[0].content == it[1].content).unwrap())
+                .boxed_local(),
+            false => (reader.locking_reads(true).transact_declared(deadline, keys, are_equal))
+                .map(|ended| ended.unwrap().unwrap().value)
+                .boxed_local(),
+        };
+        let ended = (0..40).find_map(|turn| {
+            ["a", "b"].into_iter().for_each(|key| world.put(key, vec![turn]));
+            world.pass(MILLISECOND);
+            (&mut read).now_or_never()
+        });
+        assert_eq!(ended, Some(true), "{has_gets}");
+        assert!(world.is_putting("a"));
+        world.pass(PATIENCE / 2);
+        assert!(!world.is_putting("a"), "it has kept its turns");
+    }
 }
 
 /// `hot` changes in every round, and `warm` once.

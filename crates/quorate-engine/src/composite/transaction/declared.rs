@@ -147,9 +147,8 @@ impl Tries {
         let runs =
             Runs { keys: keys.clone(), function, withdraws, value: None, unfinished: Vec::new() };
         let (runs, mut seniority) = (Rc::new(RefCell::new(runs)), Seniority::default());
-        let locks_reads = handle.terms.locks_reads && handle.may_write();
         let certificates = loop {
-            let ending = if locks_reads || keys.iter().any(|key| key.may_write) {
+            let ending = if keys.iter().any(|key| key.may_write) {
                 let claims = keys.iter().map(|key| Claim::new(&handle, key)).collect();
                 let past = (seniority, self.commitment.clone());
                 scheduler::submit(&handle, claims, runs.clone(), past).await?
@@ -186,7 +185,10 @@ async fn read(
 ) -> Result<Ending, Error> {
     let (names, required): (Vec<_>, Vec<_>) =
         keys.iter().map(|key| (key.name.clone(), key.required.map(Into::into))).unzip();
-    let shown = snapshot::snapshot(handle, &names).await?;
+    let shown = match handle.terms.locks_reads && handle.may_write() {
+        true => Box::pin(snapshot::of_busy_keys(handle, &names)).await?,
+        false => snapshot::snapshot(handle, &names).await?,
+    };
     let mut versions =
         required.into_iter().zip(&shown).filter_map(|(required, it)| required.zip(it.public));
     if !versions.all(|(required, found)| is_unchanged(required, found)) {

@@ -28,7 +28,7 @@ use crate::transactions::seen::{self, is_unchanged};
 use crate::transactions::snapshot::{Outset, Snapshot};
 use crate::transactions::version::Version;
 use quorate_protocol::record::{self, Fingerprint, Id};
-use quorate_protocol::time::Micros;
+use quorate_protocol::time::{MILLISECOND, Micros};
 
 /// After this many passes that differ from the one before, a writer locks the keys.
 pub(super) const OPTIMISTIC_PASSES: u32 = 2;
@@ -222,6 +222,13 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
     Box::pin(passes.finish()).await
 }
 
+/// A writer's snapshot of keys that are known to keep changing.
+pub(super) async fn of_busy_keys(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
+    let (keys, (locker, sizes, seen, pass_time)) = (&keys_of(handle, names), Default::default());
+    let passes = Passes { handle, keys, keep: Keep::Value, locker, sizes, seen, pass_time };
+    passes.read_locked(&Vec::from_iter(0..keys.len())).await
+}
+
 /// A snapshot whose first pass has been made, by gets that have all ended.
 pub(super) async fn after_gets(
     handle: &Handle,
@@ -363,13 +370,18 @@ impl Passes<'_> {
         }
     }
 
-    /// Ends once two passes agree, which it tries for a third of the time. An attempt that waits for the last of its
-    /// turns holds the other keys still, and may itself be in the way of the rival that has that one.
+    /// Ends once two passes agree, which it tries for a third of the time if it has rivals. An attempt that waits for
+    /// the last of its turns holds the other keys still, and may itself be in the way of the rival that has that one.
     async fn read_once_still(&self, keys: &[usize]) -> Vec<Shown> {
         let handle = self.handle;
-        let mut pause = 4 * self.pass_time.max(handle.with(|it| it.pace.round));
+        let mut pause = 4 * self.pass_time.max(handle.with(|it| it.pace.round)).max(MILLISECOND);
         while handle.pause(pause).await.is_ok() {
             let began = handle.now().steady;
+            let has_rival =
+                |&key: &usize| handle.with(|it| it.rivals.are_remembered(&self.keys[key].0, began));
+            if !keys.iter().any(has_rival) {
+                continue;
+            }
             let Ok(first) = self.read(keys).await else { break };
             let first = Vec::from_iter(first.into_iter().map(|it| it.public));
             let Ok(second) = self.read(keys).await else { break };
