@@ -153,7 +153,7 @@ impl Tries {
                 let past = (seniority, self.commitment.clone());
                 scheduler::submit(&handle, claims, runs.clone(), past).await?
             } else {
-                Box::pin(read(&handle, &keys, &*runs)).await?
+                Box::pin(read((&handle, &self.commitment), &keys, &*runs)).await?
             };
             match ending {
                 Ending::Committed(certificates) => break certificates,
@@ -179,14 +179,14 @@ fn has_twins<V>(keys: &[Declared<V>]) -> bool {
 
 /// Runs a function that may write none of its keys on a snapshot of them.
 async fn read(
-    handle: &Handle,
+    (handle, caller): (&Handle, &Commitment),
     keys: &[Declared<impl Copy + Into<Version>>],
     function: &RefCell<dyn Function>,
 ) -> Result<Ending, Error> {
     let (names, required): (Vec<_>, Vec<_>) =
         keys.iter().map(|key| (key.name.clone(), key.required.map(Into::into))).unzip();
     let shown = match handle.terms.locks_reads && handle.may_write() {
-        true => Box::pin(snapshot::of_busy_keys(handle, &names)).await?,
+        true => Box::pin(snapshot::of_busy_keys(handle, &names, caller.clone())).await?,
         false => snapshot::snapshot(handle, &names).await?,
     };
     let mut versions =

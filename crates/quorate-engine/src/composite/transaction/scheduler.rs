@@ -181,6 +181,11 @@ impl Member {
         }
     }
 
+    /// Whether its caller has given it up, or has its answer from elsewhere.
+    pub(super) fn is_unwanted(&self) -> bool {
+        self.commitment.is_given_up() || self.caller.is_canceled()
+    }
+
     /// Whether its attempts wait for a group however slow that is.
     pub(super) fn is_patient(&self) -> bool {
         matches!(self.cohort, Cohort::Slow(_))
@@ -361,7 +366,7 @@ impl Scheduler {
             let may_join = |claim: &Claim| {
                 !must_lock(claim) || locked.contains_key(&claim.id) || self.is_free(claim.id)
             };
-            if member.commitment.is_given_up() {
+            if member.is_unwanted() {
                 continue;
             } else if fits && member.claims.iter().all(may_join) {
                 member.claims.iter_mut().for_each(|claim| claim.locks = must_lock(claim));

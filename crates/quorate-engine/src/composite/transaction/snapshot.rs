@@ -12,8 +12,8 @@ use std::task::{Context, Poll};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures_util::TryFutureExt;
-use futures_util::future::{BoxFuture, Either, select};
+use futures_util::future::{BoxFuture, select};
+use futures_util::{FutureExt, TryFutureExt};
 
 use super::reading::Marked;
 use super::scheduler::{self, Claim, Shown};
@@ -223,10 +223,14 @@ pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<S
 }
 
 /// A writer's snapshot of keys that are known to keep changing.
-pub(super) async fn of_busy_keys(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
+pub(super) async fn of_busy_keys(
+    handle: &Handle,
+    names: &[Vec<u8>],
+    caller: Commitment,
+) -> Result<Vec<Shown>, Error> {
     let (keys, (locker, sizes, seen, pass_time)) = (&keys_of(handle, names), Default::default());
     let passes = Passes { handle, keys, keep: Keep::Value, locker, sizes, seen, pass_time };
-    passes.read_locked(&Vec::from_iter(0..keys.len())).await
+    passes.lock_here(&Vec::from_iter(0..keys.len()), caller).await
 }
 
 /// A snapshot whose first pass has been made, by gets that have all ended.
@@ -359,15 +363,14 @@ impl Passes<'_> {
             };
             return Ok(found.into_iter().map(show).collect());
         }
-        let commitment = Commitment::default();
-        let locked = pin!(read_locked(self.handle, &named, commitment.clone()));
-        match select(locked, pin!(self.read_once_still(keys))).await {
-            Either::Left((locked, _)) => locked,
-            Either::Right((still, _)) => {
-                commitment.give_up();
-                Ok(still)
-            }
-        }
+        self.lock_here(keys, Commitment::default()).await
+    }
+
+    async fn lock_here(&self, keys: &[usize], caller: Commitment) -> Result<Vec<Shown>, Error> {
+        let named = self.named(keys);
+        let (locked, still) =
+            (read_locked(self.handle, &named, caller), self.read_once_still(keys));
+        select(pin!(locked), pin!(still.map(Ok))).await.factor_first().0
     }
 
     /// Ends once two passes agree, which it tries for a third of the time if it has rivals. An attempt that waits for

@@ -113,7 +113,7 @@ impl Owner {
                 }
                 continue;
             }
-            if member.commitment.is_given_up()
+            if member.is_unwanted()
                 || self.handle.now().steady >= end
                 || self.would_find_expired(&member).await
             {

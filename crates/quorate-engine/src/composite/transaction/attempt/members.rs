@@ -111,7 +111,7 @@ impl Owner {
             self.groups.len() < 2 || self.members.iter().any(|(member, _)| member.is_patient());
         loop {
             self.handle.sleep_until(self.handle.now().steady + 1 + self.longest_silence / 4).await;
-            if self.members.iter().all(|(member, _)| member.commitment.is_given_up()) {
+            if self.members.iter().all(|(member, _)| member.is_unwanted()) {
                 return Halt::Conflict;
             } else if waits {
                 continue;
