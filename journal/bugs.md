@@ -23,10 +23,10 @@ Independent testers, all models, showed these on the release's programs. The cau
 
 | | Bug | A likely cure |
 |---|---|---|
-| Wide reads without homes | Each gateway locks an `MGET`'s busy keys for itself. A quarter to a half of such reads time out, as on 0.5.0. Gateways that can't reach their homes [still lock sooner](bugs/wide-attempts-keep-giving-way.md), which fails more | Lock sooner only while the home can be reached. More passes before the lock also helped |
 | Slow scripts at a home | Each caller [now has its own workers](bugs/home-fails-what-its-origin-could-run.md) there, and no quick call fails. About one in fifteen still takes over 250 ms, which was not traced | Slowness is a habit of a script's source, so a quick call of it waits 100 ms for its trial while it holds its key |
 | Crowded homes | A home [stands aside](bugs/crowded-home-keeps-its-keys.md) only once it has failed writes, returns after a minute, and does not notice a slow processor | Choose homes by their speed |
 | Cold starts | Sixteen gateways at 30 ms need 400 to 700 ms to meet, list themselves and find their home, and [the first payments](bugs/recalled-payments-stay-in-line.md) have only the rest of their timeout. A provider's return failed payments [only on machines that were nearly full](where-the-time-goes.md) | Join the roster at the start, which would let an idle or distant gateway become the home |
+| Reads without homes | Each gateway locks an `MGET`'s busy keys for itself. In the test's load, a quarter of the reads of 12 keys time out, and one in 25 of those of 20 | Reading while the locks are awaited cured most: [locked-reads-wait-for-each-other](bugs/locked-reads-wait-for-each-other.md) |
 | Slow `DEL`s | Each lock writes its key's old value again, so 120 MiB are sent to every server | [Fewer rounds of reads](bugs/del-of-large-values-is-refused.md#a-del-within-the-limit-times-out) did not cure it. It needs locks that refer to the old value |
 | One stalled namespace | A newcomer adopts a set only once every namespace has merged. [A revoked writer's write on one voter](bugs/unbacked-write-stalls-a-newcomer.md) stalls it while another is down, and so can a liar that it needs | Let only that namespace wait. [A model](one-stalled-namespace.md) shows that to need a new format of the map or the store |
 | Unreadable tops | A member that can't read a top which no honest peer has agrees with no candidate, so beside f faults the key is blocked | None is known: [unreadable-top-hides-its-child](bugs/unreadable-top-hides-its-child.md) |

@@ -45,3 +45,21 @@ A wrong guess was that the client's limit on operations in flight capped the rea
 
 Writes can wait 700 ms where they waited 230, in the cases that had no point before. A backup was stopped for 250 ms in each 300, so that its holds ran out, beside 100 payments and 500 puts a second. The longest gap was 740 ms, and nothing failed.
 A step at a high rate of writes takes a larger share of the servers, for a shorter time.
+
+## A later rerun
+
+These are single runs of a release build, on eight cores that also ran the servers, two gateways and the load. The host took a third to a half of their time.
+
+| Load | Points | Holds | Writes that failed |
+|---|---|---|---|
+| 15,000 `SET`s a second on eight groups, `--every 5s` | All eight | 54 to 191 ms | None |
+| 20,000 on one group at 30 ms | One each 11 to 15 s | 250 to 270 ms | None |
+| 33,000 there | None in 40 s. Its rounds fell from 6.7 s to 2.9 s | None | None |
+| 200 payments a second to one merchant at 40 ms, `--every 1s` | One each 2 s, and one after 4.5 s | 100 to 195 ms | None of 6,000, and none of 3,000 with no backup |
+| The same, but the backup is paused in each hold | Not counted | Five of 700 ms | 9 of 7,000, all in one hold |
+
+So the rate of writes is no limit by itself. At 33,000 the cores were full, and the backup read 45,000 keys a second.
+The nine payments were refused after 800 ms. By reading, the one slow attempt raises the admission's estimate of the next by a third of the timeout, so that they seem too late. That was not changed.
+
+The length of a hold stays, since one that is released costs nothing more, and 48 groups needed 600 ms.
+The first round of each point also gets again the ten seconds of writes by which its floor trails. Sparing those would shorten that round, but not change whether the rounds shrink.

@@ -12,6 +12,9 @@
 - Members that keep failing shut out newcomers, whose keys could cut their lead short for ever.
 - The engine must know which keys are really written. A gateway and a snapshot declared their reads as written to have them locked, and now ask for that by `locking_reads`.
 
+**A second cause.** With that alone the tester's script still lost all six renewals, and kept those that came 550 ms early, where 650 had been needed. A transaction of over 16 keys sampled eight, read the rest, and prepared all again to get their turns.
+If the sample shows that all fit, it now prepares them all at once, which saves every such transaction a round.
+
 **Not chosen.** Only a function can tell a renewal from a `SET` that does not care. Running the functions twice, without the lead and with it, would repeat every script of a merged attempt.
 
 **Tests.** `a_renewal_beside_many_reads_keeps_its_keys` and `a_renewal_does_not_share_the_lead_of_a_transaction_that_was_overtaken`. The tester's script is in `tests/known-issues/fixed`.

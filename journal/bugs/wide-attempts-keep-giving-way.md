@@ -27,4 +27,4 @@ The final debug build then failed 35 of 73, 19 of 88 and 29 of 83, where the fas
 **What failed.** Taking away only the locker changed nothing. Neither did doubling the wait each time, nor dropping the rule for attempts that are locking.
 The search began in the wrong commits, since a good build of d326cbb6 was taken for one of 32672602, which brought the first cause.
 
-**What is left.** The known issue remains at about 0.5.0's level. A gateway that can't reach its homes keeps its locker, so the third row probably describes it.
+**What was left.** The known issue remained at about 0.5.0's level, until [a later fix](locked-reads-wait-for-each-other.md).

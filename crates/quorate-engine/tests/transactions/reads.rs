@@ -354,6 +354,27 @@ fn a_snapshot_that_lacks_a_turn_reads_its_keys_while_they_are_held_still() {
     }
 }
 
+#[test]
+fn a_snapshot_that_lacks_its_turns_takes_no_passes_that_differ() {
+    let mut world = World::new();
+    let (reader, rival) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    let last = id(Space::User, b"c");
+    world.hold(move |key, ask| {
+        ask == Ask::Lock || ask == Ask::Prepare && key != last && key.0[0] == last.0[0]
+    });
+    let _call = world.set(&rival, "c", (1, None));
+    world.pass(5 * MILLISECOND);
+    let gets = first_reads(&world, "a b c");
+    let mut read = reader.snapshot_after(world.deadline(), gets, Keep::Value);
+    for turn in 0..40 {
+        ["a", "b"].into_iter().for_each(|key| world.put(key, vec![turn]));
+        world.pass(MILLISECOND);
+        assert!((&mut read).now_or_never().is_none());
+    }
+    world.pass(20 * MILLISECOND);
+    assert_eq!(read.now_or_never().unwrap().unwrap()[0].content, Some(Content::string(vec![39])));
+}
+
 /// `hot` changes in every round, and `warm` once.
 #[test]
 fn one_hot_key_starves_no_readers_multi_get() {
