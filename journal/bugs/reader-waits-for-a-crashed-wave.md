@@ -20,6 +20,9 @@ A reader does this only where a writer would abort the attempt, and the gets tha
 
 **Tests.** `no_reader_waits_for_a_crashed_wave` was expected to fail. The two behind it in waves.rs guard the rule, and catch the mutants `reader-passes-any-summary` and `summary-outlives-its-deadline`.
 
+On real processes, two gateways were killed five times amid pipelines, 20 ms from the servers, and a reader then got 10,000 keys. Before the fix 1,297 of those gets failed, and after it none.
+On an overloaded machine, up to 37 of 20,000 still failed, which was not traced.
+
 **Cost.** An intent of such a wave is 27 to 64 bytes longer, and the wave hashes 46 bytes for each key that it reads. A reader's get of a locked key takes over 60 ms, and a get of each of the wave's keys.
 
 **What is left.** The entry also names the keys of members that have left the attempt, and lacks those that it only got. The hash then differs, and the reader waits as before. So it does if a key that the wave read is locked by another attempt that has premises of its own.
