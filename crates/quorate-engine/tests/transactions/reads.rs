@@ -319,6 +319,9 @@ fn a_snapshot_that_locks_its_busy_keys_stores_nothing_for_the_missing_ones() {
         (&mut read).now_or_never()
     });
     assert_eq!(ended.unwrap().unwrap()[3].content, None);
+    let mut keys = declare("a missing");
+    keys[1].may_write = false;
+    world.wait(reader.transact_declared(world.deadline(), keys, |all| all[0] = None)).unwrap();
 }
 
 /// A rival keeps the turn of `c`, and those that the snapshot has keep the puts of the other keys waiting.
