@@ -141,8 +141,13 @@ fn many_locked_reads_leave_themselves_time_from_their_first_try() {
         false
     });
     let client = client.locking_reads(true);
-    world.wait(client.transact_declared(world.deadline(), keys, |_| ())).unwrap().unwrap();
-    assert_eq!(tries.get(), 1);
+    let mut runs = 0;
+    let count = move |_: &mut [Option<Content>]| {
+        runs += 1;
+        runs
+    };
+    let ended = world.wait(client.transact_declared(world.deadline(), keys, count));
+    assert_eq!((tries.get(), ended.unwrap().unwrap().value), (1, 1));
 }
 
 /// Renews the last two of `keys`, and says whether it has found both.

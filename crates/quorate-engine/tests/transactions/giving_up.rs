@@ -123,12 +123,11 @@ fn an_attempt_leaves_its_turns_as_soon_as_it_is_given_up() {
     world.pass(10 * MILLISECOND);
     assert!(commitment.give_up().is_some());
     let (ended, rounds) = world.count_rounds(world.set(&home, "a", (1, None)));
-    assert!(ended.is_ok() && rounds < 10, "{rounds}");
+    assert!(ended.is_ok() && rounds < 5, "{rounds}");
 }
 
-/// The attempt waits 300 ms for its key. Some member's timeout ends in each of its later rounds.
-#[test]
-fn members_whose_time_runs_out_do_not_fail_the_others() {
+/// The longest timeout that fails in an attempt which waits so long for its key. Both are in milliseconds.
+fn longest_failed_timeout(wait: u64) -> Option<u64> {
     let mut world = World::new();
     world.round_trip = 20 * MILLISECOND;
     let client = world.client(true, PATIENCE);
@@ -141,11 +140,18 @@ fn members_whose_time_runs_out_do_not_fail_the_others() {
         (timeout, client.transact_declared(deadline, keys, move |all| all.fill(fill.clone())))
     };
     let calls = Vec::from_iter((250..1500).step_by(5).map(pay));
-    world.pass(300 * MILLISECOND);
+    world.pass(wait * MILLISECOND);
     world.heal();
-    let failed = calls.into_iter().filter_map(|(it, call)| world.wait(call).err().map(|_| it));
-    let longest = failed.max();
-    assert!(longest < Some(420), "one failed with a timeout of {longest:?} ms");
+    calls.into_iter().filter_map(|(it, call)| world.wait(call).err().map(|_| it)).max()
+}
+
+/// Some member's timeout ends in each of the attempt's later rounds.
+#[test]
+fn members_whose_time_runs_out_do_not_fail_the_others() {
+    for wait in [300, 500, 700] {
+        let longest = longest_failed_timeout(wait);
+        assert!(longest < Some(wait + 120), "a timeout of {longest:?} ms failed after {wait} ms");
+    }
 }
 
 /// Some of these timeouts pass between an attempt's locks and its commit.

@@ -282,6 +282,11 @@ impl Homes {
         self.state().sharer.has_failed = true;
     }
 
+    #[cfg(test)]
+    pub(super) fn has_failed(&self) -> bool {
+        self.state().sharer.has_failed
+    }
+
     /// Takes in the keys that the gateway at the end of a `link` has announced.
     pub(super) fn take_news(&self, link: &Arc<Link>, keys: &[Id]) {
         let now = Instant::now();

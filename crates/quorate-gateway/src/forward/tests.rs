@@ -4,6 +4,7 @@
 #[allow(dead_code, reason = "the library's tests use the rest")]
 mod cluster;
 mod errands;
+mod hosts;
 mod late_origins;
 mod releases;
 

@@ -193,6 +193,33 @@ async fn a_script_that_parses_elements_of_many_pages_needs_few_runs() {
     assert!(reply == Reply::Integer(8) && runs <= 5, "{reply:?} in {runs} runs");
 }
 
+/// It runs as a transaction does, with the CPU limits of a quick run.
+#[tokio::test]
+async fn a_script_that_parses_an_element_of_each_of_many_long_lists_needs_few_runs() {
+    let source = "local sum = 0
+        for _, key in ipairs(KEYS) do sum = sum + redis.call('lindex', key, 2500) end return sum";
+    let job = job(&[source, "8", "a", "b", "c", "d", "e", "f", "g", "h"]);
+    let (pages, mut stored) = (job.scope.pages.clone(), BTreeMap::new());
+    let mut long_list = |slot| {
+        let short = Data::List(vec![b"1".to_vec(); 5000]).encode().unwrap();
+        let mut list = List::open(short.bytes.into()).unwrap();
+        let edition = Edition { recovered: Default::default(), time: 1 };
+        stored.extend(list.spill((slot, &mut Anchor::default()), (0, edition), |_| true));
+        Some(Content { kind: Kind::List, deadline: None, bytes: list.encode().unwrap() })
+    };
+    let values = Vec::from_iter((0..8).map(&mut long_list));
+    let histories = vec![History { written_at: None, script_time: None }; 8];
+    let shown = || Shown { values: values.clone(), histories: histories.clone() };
+    let (mut runner, mut ran) = (Runner::new(job, None, None), None);
+    for _ in 0..3 {
+        for (page, _) in pages.wanted() {
+            pages.supply(page, Some(stored[&page].clone()));
+        }
+        ran = Some(poll_fn(|context| runner.poll(context, shown())).await);
+    }
+    assert!(matches!(ran, Some(Ran::Done(sum, _)) if *sum == Reply::Integer(8)));
+}
+
 /// Each script ends at the first key that it takes for absent. There are 100 of each sort.
 #[tokio::test]
 async fn a_script_that_computes_with_many_undeclared_keys_needs_few_runs() {

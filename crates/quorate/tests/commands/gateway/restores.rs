@@ -1,6 +1,7 @@
 //! Gateways that run on while their group's disks are restored. They get there before
 //! `cluster restore` does.
 
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::{BufRead, Write};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -138,8 +139,11 @@ fn a_gateway_splits_no_transaction_that_was_open_in_a_restored_copy() {
         payer
     };
     let is_answered = |Peer(stream): &mut Peer, command: &str| {
-        stream.get_mut().write_all(format!("{command}\r\n").as_bytes()).is_ok()
-            && stream.read_line(&mut String::new()).is_ok_and(|length| length > 0)
+        let sent = stream.get_mut().write_all(format!("{command}\r\n").as_bytes());
+        match sent.and_then(|()| stream.read_line(&mut String::new())) {
+            Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => false,
+            length => length.expect("a payer is answered or closed") > 0,
+        }
     };
     thread::scope(|scope| {
         for pair in 0..PAIRS {
