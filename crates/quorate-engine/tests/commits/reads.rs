@@ -7,7 +7,7 @@ use quorate_engine::transactions::seen::{Seen, Source, is_unchanged};
 use quorate_engine::transactions::snapshot::{Outset, Snapshot};
 use quorate_engine::transactions::status::State::{Aborted, Committed, Open};
 use quorate_engine::transactions::status::{AttemptId, Copies, Serial};
-use quorate_engine::transactions::version::{Intent, Premises, Version};
+use quorate_engine::transactions::version::{Intent, MAX_UNLOCKED, Premises, Version};
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::formats::bounds::{self, Bounds};
 use quorate_protocol::record::Fingerprint;
@@ -76,6 +76,24 @@ fn a_key_is_unchanged_if_it_keeps_its_stamp_and_no_horizon_hides_a_write() {
                 expected,
                 "{first:?}, {later:?}"
             );
+        }
+    }
+}
+
+#[test]
+fn a_summary_is_confirmed_only_if_each_of_its_premises_would_be() {
+    let reads = [z(10), expired(z(10)), z(60), missing(50, 1), missing(51, 1), missing(51, 0)];
+    // The other keys have a later watermark, which must not stand for this one's.
+    let other = Seen { watermark: at(90), ..missing(1, 1) }.premise();
+    let with_others = |it: &Seen| [vec![other; MAX_UNLOCKED], vec![it.premise()]].concat();
+    for (number, first) in reads.iter().enumerate() {
+        let premises = Premises { unlocked: with_others(first), ..Premises::default() };
+        let summary = premises.as_stored().summary.unwrap();
+        // A key that has been dropped since fails a summary, though a listed premise may hold.
+        let is_dropped = |later: usize| number < 3 && later >= 3;
+        for (place, later) in reads.iter().enumerate() {
+            let holds = first.premise().is_confirmed_by(later) && !is_dropped(place);
+            assert_eq!(summary.is_confirmed_by(&with_others(later)), holds, "{number} {place}");
         }
     }
 }

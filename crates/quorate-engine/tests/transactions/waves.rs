@@ -296,6 +296,41 @@ fn a_reader_passes_a_crashed_wave_that_lacks_a_lock_but_none_that_a_deadline_has
     }
 }
 
+/// The wave has preceded the put of `price`. It commits and tidies `lease` while the reader is getting that.
+#[test]
+fn no_reader_takes_a_tidied_key_for_a_lock_that_a_wave_lacks() {
+    let (mut world, client) = warm();
+    world.hold(|_, ask| ask == Ask::Commit);
+    let others = Vec::from_iter((0..100).map(|key| format!("k{key}"))).join(" ");
+    let mut keys = declare(&format!("total lease price {others}"));
+    keys[2..].iter_mut().for_each(|key| key.may_write = false);
+    let set = |all: &mut [_]| all[..2].fill(Some(Content::string(vec![2])));
+    let deadline = world.time + 20 * SECOND;
+    let wave = client.transact_declared(deadline, keys, set);
+    world.pass(20 * MILLISECOND);
+    world.put("price", vec![10]);
+    let gets_lease = |key, ask| (key, ask) == (id(Space::User, b"lease"), Ask::Get);
+    let asked = Rc::new(RefCell::new(Vec::new()));
+    let own = asked.clone();
+    world.hold(move |key, ask| {
+        own.borrow_mut().push((key, ask));
+        ask == Ask::Commit || gets_lease(key, ask)
+    });
+    let reader = world.client(false, PATIENCE);
+    let read = reader.snapshot(deadline, names("total"));
+    while !asked.take().into_iter().any(|(key, ask)| gets_lease(key, ask)) {
+        assert!(world.time < deadline, "the reader never checks the summary");
+        world.pass(MILLISECOND);
+    }
+    world.pass(20 * MILLISECOND);
+    world.hold(gets_lease);
+    world.wait(wave).unwrap().unwrap();
+    world.pass(SECOND / 4);
+    assert!(!world.is_locked("lease"));
+    world.heal();
+    assert_eq!(world.wait(read).unwrap()[0].content.as_ref().unwrap().bytes[0], 2);
+}
+
 /// Each of 48 connections reads 27 of 5,000 keys and writes five, again and again.
 #[test]
 fn waves_that_share_keys_do_not_fail_each_others_validations() {
