@@ -123,13 +123,9 @@ const LEFT_OUT: [(&str, &str); 3] = [
     ),
 ];
 
-/// Commands of Redis that the gateway lacks, and that show or copy the key which they name first.
-const LEFT_OUT_READS: &str =
-    "dump sort sort_ro move bitfield bitfield_ro pfcount geopos geosearch xrange xrevrange hgetex";
-
 /// The key that a command which is not in the table would have read in Redis, if it is known to read one.
 pub(crate) fn key_of_left_out<'a>(name: &[u8], arguments: &'a [Bytes]) -> Option<&'a Bytes> {
-    arguments.first().filter(|_| LEFT_OUT_READS.split(' ').any(|known| is(name, known)))
+    arguments.first().filter(|_| quorate_scripts::is_left_out_read(name))
 }
 
 /// Why a command that is not in the table is refused. Callers look for these words, and then fall back.

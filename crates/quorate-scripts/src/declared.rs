@@ -1,8 +1,17 @@
 //! Tells from a script's source which keys a run of it could read.
 
-use quorate_commands::{Keys, find};
+use quorate_commands::{Keys, find, is};
 
 use crate::source::tokens;
+
+/// Commands of Redis that the gateway lacks, and that show or copy the key which they name first.
+const LEFT_OUT_READS: &str =
+    "dump sort sort_ro move bitfield bitfield_ro pfcount geopos geosearch xrange xrevrange hgetex";
+
+/// Whether the gateway lacks this command, which would have shown or copied its first key in Redis.
+pub fn is_left_out_read(name: &[u8]) -> bool {
+    LEFT_OUT_READS.split(' ').any(|known| is(name, known))
+}
 
 /// Which keys' contents a script or a command could show or copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +49,8 @@ pub fn reads_of(source: &[u8]) -> Reads {
             [b"redis" | b"server", b".", b".", ..] => return Reads::AnyKey,
             [b"redis" | b"server", b".", rest @ ..] | [b"#", b"KEYS", rest @ ..] => rest,
             [b"redis" | b"server" | b"_G", ..] => return Reads::AnyKey,
+            // In Redis, these run source that is not in sight.
+            [b"loadstring", ..] | [b"load", b"(", ..] => return Reads::AnyKey,
             [token, rest @ ..] => {
                 may_change_keys |= token == b"KEYS";
                 rest
@@ -52,7 +63,8 @@ pub fn reads_of(source: &[u8]) -> Reads {
 fn parse_call<'a>(call: &'a [&'a [u8]]) -> Option<(bool, &'a [&'a [u8]])> {
     let [b"(", [b'"' | b'\'', name @ .., _], b"," | b")", rest @ ..] = call else { return None };
     let Some(spec) = find(name) else {
-        return name.iter().all(u8::is_ascii_alphabetic).then_some((false, rest));
+        let is_no_read = name.iter().all(u8::is_ascii_alphabetic) && !is_left_out_read(name);
+        return is_no_read.then_some((false, rest));
     };
     match (spec.keys, rest) {
         (Keys::One, [b"KEYS", b"[", _, b"]", b",", rest @ ..])
@@ -72,6 +84,7 @@ fn only_plain_calls_on_declared_keys_pass() {
         "for i = 1, #KEYS do redis.call('HSET', KEYS[i], 'at', redis.call('TIME')[1]) end",
         "for _, key in ipairs(KEYS) do redis.call('RPUSH', key .. ':log', 1) end",
         "return redis.error_reply('KEYS')",
+        "local load = 1 return redis.pcall('PUBLISH', KEYS[1], load)",
     ];
     let unsure = [
         "return redis.call('GET', ARGV[1])",
@@ -91,6 +104,10 @@ fn only_plain_calls_on_declared_keys_pass() {
         "return redis. --[[ a comment ]] call('GET', 'other')",
         "return redis .. setmetatable({}, {__concat = function(it) return it.call('GET', 'a') end})",
         "return _G['redis'].call('GET', 'other')",
+        "return redis.call('SORT', KEYS[1], 'ALPHA')",
+        "return redis.call('dump', KEYS[1])",
+        "return loadstring(ARGV[1])()",
+        "return load(function() return table.remove(ARGV) end)()",
     ];
     let (reading, writing) = sure.split_at(2);
     for (sources, reads) in

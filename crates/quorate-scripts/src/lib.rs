@@ -34,7 +34,7 @@ mod sandbox;
 mod script;
 mod source;
 
-pub use declared::{Reads, reads_of};
+pub use declared::{Reads, is_left_out_read, reads_of};
 pub use meter::{Limits, Stop};
 pub use sandbox::{Host, Invocation, REDIS_VERSION, Seed};
 pub use script::{Digest, MAX_SOURCE, Script, digest_of};
