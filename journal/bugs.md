@@ -46,6 +46,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Busy backups | On 48 groups at 40,000 writes a second, `backup --follow` missed every hold. Its holds are now longer and its main thread works half as much, which has not been tried at that size. No hold helps a backup that reads no faster than others write. A member that lags for over 35 s beside f liars makes a first step copy its whole group | [speed of backups](speed-of-backups.md#steps-on-many-groups). [Holds and pace](holds-and-pace.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in several parts of one commit, as a bad sector does, or if an open top has more than one bad bit. On more than f members that needs `salvage` | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
+| Scripts that compute | One that fails on a key or a page which it has yet to be given [finds only one in each run](bugs/script-finds-one-key-in-each-run.md) | [A scout](scouting-scripts.md), which made other scripts fail |
 | Workers | With 32 endless scripts on a gateway, other scripts that need over 10 ms wait and can time out | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
 | Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
 | Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |

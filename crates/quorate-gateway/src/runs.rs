@@ -8,7 +8,6 @@
 //! | Part | Job |
 //! |---|---|
 //! | `run` | One run, on given contents |
-//! | `scout` | Guesses what a run lacks, so that it finds the rest |
 //! | `workers` | Runs the slow ones |
 //! | `threads` | Chooses the thread for a run |
 //! | `time` | Chooses its time |
@@ -18,7 +17,6 @@
 mod call;
 mod run;
 mod runner;
-mod scout;
 #[cfg(test)]
 mod tests;
 mod threads;

@@ -2,19 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use quorate_client::{Declared, History};
 use quorate_commands::{
-    Cell, Pages, Spec, Value, check_keys, find, integer, is, quote, too_distant,
+    Cell, Effect, List, Pages, Spec, Value, check_keys, find, integer, is, quote, too_distant,
 };
 use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_scripts::{Host, Limits, Stop};
 
-use super::scout::Scout;
 use super::time::Aim;
 use crate::effort::Allows;
 use crate::outcome::Failure;
@@ -27,8 +26,8 @@ use crate::transaction::{Halt, Mark, Transaction, outlived};
 const MAX_KEYS: usize = 1024;
 /// How many commands a run may go on for, to find more keys, once it has missed one.
 const MAX_GUESSES: usize = 4 * MAX_KEYS;
-/// A scout gets twice the time of the run before it, and this much more.
-const SCOUT_CPU: Duration = Duration::from_millis(10);
+/// How many bytes of pages a run may want from a list that it has yet to come to, and up to what total.
+const LOOK_AHEAD: (usize, usize) = (64 << 10, 8 << 20);
 
 /// A transaction, and the keys that its runs are given.
 pub(super) struct Scope {
@@ -94,38 +93,10 @@ impl Scope {
     /// The first script that reads the time gets the later of `times`, and each further one a microsecond more.
     pub(super) fn run(
         &self,
-        shown: &Shown,
-        times: Option<Times>,
-        (limits, allows): (Limits, Allows),
-    ) -> Ran {
-        let began = Instant::now();
-        let (mut ran, may_find_more) = self.run_once(shown, times, (limits, allows), None);
-        if !may_find_more {
-            return ran;
-        }
-        let limits = Limits { cpu: limits.cpu.min(2 * began.elapsed() + SCOUT_CPU), ..limits };
-        let scouted = self.run_once(shown, times, (limits, allows), Some(Scout::default())).0;
-        // The pages that it wants have been noted. Its keys count only if it has come much further.
-        if let (Ran::NeedsKeys(keys, _), Ran::NeedsKeys(more, _)) = (&mut ran, scouted) {
-            let had = HashSet::from_iter(keys.iter().map(|key| key.name.clone()));
-            let more = Vec::from_iter(more.into_iter().filter(|key| !had.contains(&key.name)));
-            if more.len() >= keys.len().saturating_sub(self.keys.len()) {
-                // A lock of a key that the script never comes to could leave a record.
-                keys.extend(more.into_iter().map(|key| Declared { may_write: false, ..key }));
-                keys.truncate(MAX_KEYS);
-            }
-        }
-        ran
-    }
-
-    /// Also says whether a [`Scout`] could find more of what the run has lacked.
-    fn run_once(
-        &self,
         Shown { values, histories }: &Shown,
         times: Option<Times>,
         (limits, allows): (Limits, Allows),
-        scout: Option<Scout>,
-    ) -> (Ran, bool) {
+    ) -> Ran {
         let began = Instant::now();
         let strays = self.keys[self.declared..].iter().map(|key| Bytes::copy_from_slice(&key.name));
         let mut run = Run {
@@ -139,15 +110,12 @@ impl Scope {
             is_combined: self.transaction.is_combined(),
             times,
             resources: &self.resources,
-            pages: &self.pages,
             values,
             histories,
             script_time: None,
             script_times: BTreeMap::new(),
             lacks_pages: false,
-            has_failed: false,
             guesses: 0,
-            scout,
             room: limits.memory,
             allows,
             ending: None,
@@ -167,9 +135,7 @@ impl Scope {
         // A command that reads one key's lifetime tells the time too.
         let time = run.script_time.or(times.filter(|_| cells.len() > 1).map(|it| it.later));
         let outlived = time.and_then(|time| outlived(values, &cells, time));
-        let has_model = run.used.first_key_value().is_some_and(|(&place, _)| place < run.given);
-        let may_find_more = has_missed && has_model || run.lacks_pages && run.has_failed;
-        let ran = match (run.ending.take(), reply) {
+        match (run.ending.take(), reply) {
             (Some(ending @ (Ran::NeedsTime | Ran::TooEarly(_))), _) => ending,
             _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told),
             (Some(ending), _) if !has_missed => ending,
@@ -198,8 +164,7 @@ impl Scope {
             _ => {
                 Ran::NeedsKeys(self.next_keys(&run.used, &cells), told.map(|it| Aim::at(it.later)))
             }
-        };
-        (ran, may_find_more)
+        }
     }
 
     /// It drops the undeclared keys that the run has not used, since their names came from stale data.
@@ -232,7 +197,6 @@ struct Run<'a> {
     /// Those of the current script.
     times: Option<Times>,
     resources: &'a Resources,
-    pages: &'a Pages,
     values: &'a [Option<Value>],
     histories: &'a [History],
     /// See [`Written::script_time`].
@@ -241,10 +205,7 @@ struct Run<'a> {
     script_time: Option<Micros>,
     /// Whether a command has lacked the pages of a list. The run then goes on only to find more of them.
     lacks_pages: bool,
-    /// Whether a script has ended with an error.
-    has_failed: bool,
     guesses: usize,
-    scout: Option<Scout>,
     /// By how many bytes its cells may still grow.
     room: usize,
     allows: Allows<'a>,
@@ -261,7 +222,6 @@ impl Run<'_> {
         let ended = eval.invocation.run(&mut host, limits);
         let Commands { told_time, refusal, touched, .. } = host;
         told_time.into_iter().for_each(|time| self.note_time(time, &touched));
-        self.has_failed |= matches!(ended, Ok(Reply::Error(_)));
         let ending = match (ended, refusal) {
             (Ok(Reply::Error(_)), Some(cause)) => Ran::at_fault(&cause),
             (Ok(reply), _) => {
@@ -393,17 +353,38 @@ impl Commands<'_, '_> {
         }
         let replaced = places.iter().enumerate().filter(|(at, _)| command.effect.replaces(*at));
         self.run.replaced.extend(replaced.map(|(_, place)| place));
+        if reply.is_lack_of_pages() && !self.run.lacks_pages && places.len() == 1 {
+            self.look_ahead(&command.effect, places[0]);
+        }
         self.run.places = places;
         self.run.lacks_pages |= reply.is_lack_of_pages();
-        let reply = match &mut self.run.scout {
-            Some(scout) => scout.reply(spec.name, reply, self.run.pages),
-            None => reply,
-        };
         Some(match spec.name {
             _ if !reply.is_lack_of_pages() => reply,
             "lrange" => Reply::Array(Vec::new()),
             _ => Reply::text(""),
         })
+    }
+
+    /// Also wants the pages that a command would lack in the run's other long lists, if an earlier run has lacked some
+    /// too. A script that fails on a guess would otherwise need a run for each list.
+    fn look_ahead(&self, effect: &Effect, own: usize) {
+        let pages = &self.cells[own].pages;
+        if pages.version() == 0 {
+            return;
+        }
+        let is_long = |value: &Option<Value>| value.as_ref().and_then(List::slot_of).is_some();
+        let others = self.run.values.iter().enumerate().filter(|it| it.0 != own && is_long(it.1));
+        for (place, _) in others.take_while(|_| pages.bytes() < LOOK_AHEAD.1) {
+            if !(self.run.allows)(2 * effect.cost(self.cells, &[place])) {
+                break;
+            }
+            let copy = |pages| [self.cells[place].clone().with_pages(pages)];
+            let few = Pages::new(LOOK_AHEAD.0);
+            if effect.run(&mut copy(&few), &[0]).is_lack_of_pages() {
+                effect.run(&mut copy(pages), &[0]);
+            }
+        }
+        (self.run.allows)(0);
     }
 
     /// How many servers have a write on their disks once it is answered. So nothing is left to wait for.
@@ -445,7 +426,7 @@ impl Commands<'_, '_> {
     fn place(&mut self, key: &Bytes) -> Option<usize> {
         let run = &mut *self.run;
         let place = run.transaction.place_of(key).or_else(|| run.strays.get(key).copied());
-        if run.lacks_pages && place.is_none() && run.scout.is_none() {
+        if run.lacks_pages && place.is_none() {
             // Its name may come from a guess.
             return None;
         } else if run.is_combined && !self.eval.keys().contains(key) {
@@ -462,11 +443,8 @@ impl Commands<'_, '_> {
             return run.end(Ran::at_fault(&cause));
         }
         if place == self.cells.len() {
-            let guess = run.scout.as_mut().and_then(|scout| scout.guess(key));
-            self.cells.push(Cell::new(guess, run.times));
+            self.cells.push(Cell::new(None, run.times));
             run.strays.insert(key.clone(), place);
-        } else if let Some(scout) = &mut run.scout {
-            scout.learn(key, &run.values[place]);
         }
         run.used.insert(place, key.clone());
         Some(place)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_client::keys::Role;
-use quorate_client::{Content, Declared, History, Kind, Times};
+use quorate_client::{Content, History, Kind, Times};
 use quorate_commands::{Anchor, Data, Edition, List, PageId, Pages, Value};
 use quorate_protocol::time::{Now, SECOND};
 use quorate_scripts::Limits;
@@ -152,9 +152,9 @@ fn run_to_its_end(
     panic!("the script has failed")
 }
 
-/// Each script fails on the empty string that stands for a missing element.
+/// No run gets past the empty string that stands for its first missing element.
 #[tokio::test]
-async fn a_script_that_parses_elements_of_many_pages_needs_few_runs() {
+async fn a_script_that_uses_an_element_of_each_of_many_long_lists_needs_few_runs() {
     let mut stored = BTreeMap::new();
     let mut long_list = |slot| {
         let short = Data::List(vec![format!("[1{:200}]", "").into_bytes(); 5000]).encode().unwrap();
@@ -164,33 +164,20 @@ async fn a_script_that_parses_elements_of_many_pages_needs_few_runs() {
         Some(Content { kind: Kind::List, deadline: None, bytes: list.encode().unwrap() })
     };
     let lists = Vec::from_iter((0..8).map(&mut long_list));
-    for (source, sum) in [
-        (
-            "local sum = 0 for _, key in ipairs(KEYS) do
-            sum = sum + cjson.decode(redis.call('lindex', key, 2500))[1] end return sum",
-            8,
-        ),
-        (
-            "local sum = 0 for at = 100, 4000, 100 do
-            sum = sum + cjson.decode(redis.call('lindex', KEYS[1], at))[1] end return sum",
-            40,
-        ),
-        (
-            "local sum = 0 for at = 100, 4000, 100 do
-            sum = sum + cjson.decode(redis.call('lrange', KEYS[1], at, at)[1])[1] end return sum",
-            40,
-        ),
+    // They fail on the guess, use it in an undeclared key's name, and return because of it.
+    for source in [
+        "local sum = 0 for _, key in ipairs(KEYS) do
+        sum = sum + cjson.decode(redis.call('lindex', key, 2500))[1] end return sum",
+        "for _, key in ipairs(KEYS) do
+        redis.call('get', 'job:' .. redis.call('lindex', key, 2500)) end return 8",
+        "for _, key in ipairs(KEYS) do
+        if redis.call('lindex', key, 2500) == '' then return key end end return 8",
     ] {
         let arguments = [source, "8", "0", "1", "2", "3", "4", "5", "6", "7"];
-        let list = |name: &str| lists[name.parse::<usize>().unwrap()].clone();
+        let list = |name: &str| lists[name.parse::<usize>().ok()?].clone();
         let (reply, runs, _) = run_to_its_end(&arguments, list, &stored);
-        assert!(reply == Reply::Integer(sum) && runs <= 3, "{reply:?} in {runs} runs: {source}");
+        assert!(reply == Reply::Integer(8) && runs <= 4, "{reply:?} in {runs} runs: {source}");
     }
-    let undeclared = "local sum = 0 for key = 0, 7 do
-        sum = sum + cjson.decode(redis.call('lindex', key, 2500))[1] end return sum";
-    let list = |name: &str| lists[name.parse::<usize>().unwrap()].clone();
-    let (reply, runs, _) = run_to_its_end(&[undeclared, "0"], list, &stored);
-    assert!(reply == Reply::Integer(8) && runs <= 5, "{reply:?} in {runs} runs");
 }
 
 /// It runs as a transaction does, with the CPU limits of a quick run.
@@ -220,65 +207,15 @@ async fn a_script_that_parses_an_element_of_each_of_many_long_lists_needs_few_ru
     assert!(matches!(ran, Some(Ran::Done(sum, _)) if *sum == Reply::Integer(8)));
 }
 
-/// Each script ends at the first key that it takes for absent. There are 100 of each sort.
+/// A key that it does not use could be busy or large, and so fail it.
 #[tokio::test]
-async fn a_script_that_computes_with_many_undeclared_keys_needs_few_runs() {
-    let value = |name: &str| {
-        let (sort, number) = name.split_once('/').unwrap();
-        let text = if sort == "price" { number.to_owned() } else { format!("[{number}]") };
-        (number.parse::<u32>().unwrap() < 100).then(|| Content::string(text.into()))
-    };
-    for (source, sum, most_runs, most_keys) in [
-        (
-            "local sum = 0 for n = 0, 99 do sum = sum + redis.call('get', 'price/' .. n) end return sum",
-            4950,
-            4,
-            100,
-        ),
-        (
-            "local sum = 0 for n = 0, 99 do sum = sum + redis.call('get', 'price/' .. n)
-            - 2 * cjson.decode(redis.call('get', 'order/' .. n))[1] end return sum",
-            -4950,
-            5,
-            200,
-        ),
-        (
-            "for n = 0, 99 do if redis.call('exists', 'order/' .. n) == 0 then return -1 end end return 1",
-            1,
-            4,
-            100,
-        ),
-        // A guess never ends this one, and must not show in its reply.
-        (
-            "local n = 98 while redis.call('get', 'price/' .. n) do n = n + 1 end return n",
-            100,
-            3,
-            18,
-        ),
-    ] {
-        let (reply, runs, keys) = run_to_its_end(&[source, "0"], value, &BTreeMap::new());
-        assert_eq!(reply, Reply::Integer(sum), "{source}");
-        assert!(runs <= most_runs && keys <= most_keys, "{runs} runs, {keys} keys: {source}");
-    }
-}
-
-/// A guess takes the script past its true end, which is the second key.
-#[tokio::test]
-async fn a_scout_asks_for_few_large_values_and_for_no_lock() {
-    let source = "for n = 0, 99 do if redis.call('strlen', n) < 2 then return n end redis.call('del', n) end";
-    let mut scope = Arc::into_inner(job(&[source, "0"]).scope).unwrap();
-    scope.keys = [Declared { name: "0".into(), may_write: true, required: None }].into();
-    let values = vec![Some(Content::string(vec![0; 1 << 20].into()))];
-    let shown = Shown { values, histories: vec![History { written_at: None, script_time: None }] };
-    let cpu = Duration::from_secs(3600);
-    let limits = Limits { deadline: (Instant::now() + cpu).into(), cpu, memory: 64 << 20 };
-    let Ran::NeedsKeys(keys, _) = scope.run(&shown, None, (limits, &|_| true)) else {
-        panic!("it lacks no key")
-    };
-    assert_eq!(
-        Vec::from_iter(keys.iter().map(|it| it.may_write)),
-        [true, false, false, false, false, false]
-    );
+async fn a_script_that_stops_early_is_given_no_key_behind_its_end() {
+    let source = "for n = 0, 59 do
+        if cjson.decode(redis.call('get', 'worker:' .. n)).free then return n end end";
+    let value =
+        |name: &str| Some(Content::string(format!(r#"{{"free": {}}}"#, name == "worker:2").into()));
+    let (reply, _, keys) = run_to_its_end(&[source, "0"], value, &BTreeMap::new());
+    assert_eq!((reply, keys), (Reply::Integer(2), 3));
 }
 
 /// The last attempt took 1,000 s, so the next is expected to have its keys as long from now.
