@@ -48,9 +48,9 @@ pub(crate) async fn wanted(signals: &mut unix::Signal) {
 
 /// Only the next program knows its own rules. A release that lacks the check must at least take the options.
 async fn ask_program() -> anyhow::Result<()> {
-    let run = async |option| {
+    let run = async |options: &[&str]| {
         let mut command = tokio::process::Command::from(own_command());
-        let ran = command.arg(option).stdin(Stdio::null()).kill_on_drop(true).output().await;
+        let ran = command.args(options).stdin(Stdio::null()).kill_on_drop(true).output().await;
         let ran = ran.context("can't run it")?;
         ensure!(
             ran.status.success(),
@@ -58,12 +58,10 @@ async fn ask_program() -> anyhow::Result<()> {
             ran.status,
             String::from_utf8_lossy(&ran.stderr).trim()
         );
-        Ok(ran.stdout)
+        Ok(())
     };
-    if String::from_utf8_lossy(&run("--help").await?).contains(CHECK) {
-        run(CHECK).await?;
-    }
-    Ok(())
+    let has_check = run(&[CHECK, "--help"]).await.is_ok();
+    run(&[if has_check { CHECK } else { "--help" }]).await
 }
 
 /// Reads all that a start reads, but takes nothing from a pipe, which the next run would then find empty.

@@ -69,7 +69,7 @@ fn a_gateway_restarts_only_once_its_files_and_its_program_are_mended() {
     restart(&dev, &mut gateway, "not restarting");
     dev.set_mode("password", 0o600);
 
-    replace_program(&dev, "echo a stricter rule >&2; echo --check; [[ $* = *--help ]]");
+    replace_program(&dev, "echo a stricter rule >&2; [[ $* = *--help ]]");
     restart(&dev, &mut gateway, "a stricter rule");
     replace_program(&dev, "touch asked; exec sleep 1000");
     signal(gateway.process.0.id(), Signal::USR2);
@@ -87,7 +87,7 @@ fn a_gateway_restarts_only_once_its_files_and_its_program_are_mended() {
 fn a_restart_that_was_not_checked_keeps_a_password_that_others_can_read() {
     let dev = Dev::start("--gateways 0");
     let mut gateway = start(&dev, &format!("exec {LINE} password"));
-    replace_program(&dev, &format!("[[ $* = *--help ]] || exec '{QUORATE}' \"$@\""));
+    replace_program(&dev, &format!("[[ $* != *--check* ]] && exec '{QUORATE}' \"$@\""));
     dev.set_mode(".", 0o755);
     dev.set_mode("password", 0o644);
     restart(&dev, &mut gateway, "the next start or restart will refuse this file");
