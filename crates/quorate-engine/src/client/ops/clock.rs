@@ -127,7 +127,8 @@ impl Clock {
             }
             Some(Ok(times)) => self.jobs.iter().for_each(|&(job, _)| cx.tell_times(job, Ok(times))),
             Some(Err(_))
-                if round.is_waiting() && now < *self.quorate_at.get_or_insert(now) + GRACE =>
+                if round.members.iter().any(|it| !it.asked || it.outstanding > 0)
+                    && now < *self.quorate_at.get_or_insert(now) + GRACE =>
             {
                 return Progress::Waiting;
             }
