@@ -286,6 +286,8 @@ impl Rotator {
         let next = Charter { serial: Now::read().wall.max(last.1.saturating_add(1)), ..next };
         let certificate = self.owner.sign(next.clone())?;
         self.register.replace(last, next)?;
+        // A reopening is its owner's word, although the namespace has yet to be found open.
+        (self.recorder)(&certificate);
         self.learn(certificate);
         self.deliver().map(drop)
     }

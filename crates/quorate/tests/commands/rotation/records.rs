@@ -2,15 +2,18 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::time::Duration;
 
 use quorate_client::keys::Access;
+use quorate_client::rotation::Rotator;
+use quorate_client::{Client, Options};
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::era::MAX_LISTED;
 
 use super::restores::{copy, mark, restore, with_each_disk};
 use super::{OWNER, issue, latest};
-use crate::harness::{Background, Dev, eventually, kill};
+use crate::harness::{Background, Dev, eventually, kill, run};
 
 const FILE: &str = "cluster/client/dev.owner";
 
@@ -109,6 +112,22 @@ fn a_revocation_that_is_killed_leaves_its_record_up_to_date() {
     dev.run("cluster restore --group 0").ok();
     dev.run(&format!("namespace reopen {OWNER}")).ok();
     dev.run("--config thief.toml get key").fails(2, "revoked");
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+}
+
+#[test]
+fn a_reopening_is_recorded_before_it_takes_effect() {
+    let mut dev = start();
+    let owner = super::rotator(&dev).0;
+    with_each_disk(&mut dev, copy);
+    restore_copies(&mut dev);
+    let map = Client::open(dev.manifest().client_config).unwrap().map();
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+    let mut rotator = Rotator::open(&owner, map, options, None).unwrap();
+    let (dir, (told, codes)) = (dev.dir().to_owned(), std::sync::mpsc::channel());
+    rotator.record_with(move |_| _ = told.send(run(&dir, "--config kept.toml get key").code));
+    rotator.reopen(None).unwrap();
+    assert_ne!(codes.recv().unwrap(), 0, "the namespace was open before the first record");
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
 }
 
