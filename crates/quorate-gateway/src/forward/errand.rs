@@ -227,7 +227,10 @@ impl Errand {
             Operation::Call(Call::Transact(it), room)
                 if hot.is_some() || !it.scripts().any(Eval::is_slow) =>
             {
-                (Work::Transact(it.pack()?), it.judge(), room.another())
+                let packed = it.pack()?;
+                // No run here will show that it is quick again, and until then it would join no wave.
+                it.scripts().for_each(|eval| eval.habits.is_slow.set(false));
+                (Work::Transact(packed), it.judge(), room.another())
             }
             _ => return None,
         };

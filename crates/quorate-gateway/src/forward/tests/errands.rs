@@ -445,8 +445,10 @@ async fn a_script_with_a_hot_key_goes_home_although_its_last_run_was_slow() {
     [&eval.habits.has_run, &eval.habits.writes, &eval.habits.is_slow]
         .into_iter()
         .for_each(|it| it.set(true));
+    let habits = eval.habits.clone();
     let _write = scene.start(Transaction::of_script(eval).unwrap());
     assert_eq!(scene.homes.sent.get(), 1);
+    assert!(!habits.is_slow.get(), "its pipelines would never be merged again");
     assert!(matches!(scene.home().await.job().await.1, Job::Write { .. }));
 }
 
