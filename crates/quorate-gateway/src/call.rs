@@ -214,7 +214,7 @@ async fn run_quickly(
                     written: &mut [_],
                     histories: &mut [_]| {
         let mut transaction = transaction.lock().expect("a panic ends the call");
-        transaction.last_expiry = last_expiry(contents, histories);
+        transaction.last_expiry = last_expiry(histories);
         if let Some(reading) = &mut reading {
             transaction.set_time(ready!(reading.poll(cx))?);
         }

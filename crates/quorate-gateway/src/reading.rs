@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use quorate_client::{Client, Error, History};
-use quorate_commands::Value;
 use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::{Micros, Now};
 use tokio::time::Instant;
@@ -55,11 +54,10 @@ impl Reading {
     }
 }
 
-/// The latest deadline of the keys that a run is shown as expired. An attempt may show one so ahead of its deadline, and
-/// then commits only after that.
-pub(crate) fn last_expiry(values: &[Option<Value>], histories: &[History]) -> Option<Micros> {
-    let absent = values.iter().zip(histories).filter(|(value, _)| value.is_none());
-    absent.filter_map(|(_, history)| history.script_time).max()
+/// The latest deadline of the keys that a run's attempt has taken for expired, even if an earlier member has written
+/// them again, or a later time that a script has read. An attempt commits only after such a deadline.
+pub(crate) fn last_expiry(histories: &[History]) -> Option<Micros> {
+    histories.iter().filter_map(|history| history.script_time).max()
 }
 
 /// A run's `times`, which are no earlier than its [`last_expiry`]. Only a thief stores one beyond the tolerance.
@@ -99,11 +97,9 @@ impl BorshDeserialize for Reading {
 
 #[test]
 fn a_run_is_no_earlier_than_the_deadlines_of_the_keys_that_it_finds_expired() {
-    let later = |value: Option<Value>, time| {
-        let expiry =
-            last_expiry(&[value], &[History { written_at: None, script_time: Some(time) }]);
+    let later = |time| {
+        let expiry = last_expiry(&[History { written_at: None, script_time: Some(time) }]);
         no_earlier(Times { earlier: 90, later: 100 }, expiry).later
     };
-    assert_eq!([50, 150, 100 + CLOCK_TOLERANCE].map(|time| later(None, time)), [100, 150, 100]);
-    assert_eq!(later(Some(Value::string(Bytes::new())), 150), 100);
+    assert_eq!([50, 150, 100 + CLOCK_TOLERANCE].map(later), [100, 150, 100]);
 }

@@ -76,7 +76,7 @@ pub(super) async fn run(
 ) -> Ran {
     let Some(clock) = clock else { return job.run(&shown, || None).await };
     let scripts = job.scope.transaction.scripts().count() as Micros;
-    let expiry = last_expiry(&shown.values, &shown.histories);
+    let expiry = last_expiry(&shown.histories);
     let pass = async |time: Micros| {
         if let Some(left) = time.checked_sub(clock.now().later) {
             _ = job.spawn(async move { sleep(Duration::from_micros(left + 1)).await }).await;
