@@ -35,7 +35,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 
 | Subject | Entries |
 |---|---|
-| The fixes of 0.5.1 | [testing-the-fixes-of-0.5.1](testing-the-fixes-of-0.5.1.md), [contradictions-of-0.5.0](contradictions-of-0.5.0.md), [suspects-of-0.5.0](suspects-of-0.5.0.md), [testers-loads](testers-loads.md) |
+| The fixes of 0.5.1 | [testing-the-fixes-of-0.5.1](testing-the-fixes-of-0.5.1.md), [contradictions-of-0.5.0](contradictions-of-0.5.0.md), [suspects-of-0.5.0](suspects-of-0.5.0.md), [testers-loads](testers-loads.md), [what-a-liar-can-cost](what-a-liar-can-cost.md), [testing-the-limits](testing-the-limits.md), [second-reading-of-the-fixes-at-the-limits](second-reading-of-the-fixes-at-the-limits.md) |
 | The speed work of 0.5.1 | [speed-of-0.5.1](speed-of-0.5.1.md), [waiting-in-attempts](waiting-in-attempts.md), [where-calls-run](where-calls-run.md), [payments-at-the-limits](payments-at-the-limits.md), [one-threads-work](one-threads-work.md), [cost-of-ordered-gets](cost-of-ordered-gets.md), [holds-and-pace](holds-and-pace.md), [testing-the-speed-work-of-0.5.1](testing-the-speed-work-of-0.5.1.md), [second-reading-of-the-speed-work-of-0.5.1](second-reading-of-the-speed-work-of-0.5.1.md) |
 | The fixes of 0.4.1 | [testing-the-fixes-of-0.4.1](testing-the-fixes-of-0.4.1.md), [second-reading-of-0.4.1](second-reading-of-0.4.1.md), [cost-of-0.4.1](cost-of-0.4.1.md), [garbling-liars](garbling-liars.md), [six-liars](six-liars.md), [whole-run-of-mutants](whole-run-of-mutants.md), [loosened-tests](loosened-tests.md), [stalled-seeds](stalled-seeds.md), [crowds](crowds.md), [one-memory-budget](one-memory-budget.md), [order-across-keys](order-across-keys.md), [repeating-erased-charters](repeating-erased-charters.md), [full-disks-of-0.4.1](full-disks-of-0.4.1.md), [weakened-promises](weakened-promises.md), [partial-successes](partial-successes.md), [tuning-after-0.4.0](tuning-after-0.4.0.md) |
 | Simulation | [simulator](simulator.md), [simulator-on-ballots](simulator-on-ballots.md), [simulator-excuses](simulator-excuses.md), [sweep-failures](sweep-failures.md), [sweep-rotations](sweep-rotations.md), [sweep-transactions](sweep-transactions.md), [final-check-simulator](final-check-simulator.md) |

@@ -337,3 +337,6 @@ On 299043c9, four of the first 25,000 seeds failed, and five of 12,000 from 1311
 | 1311005894, with `--eras` | After a restore one member has two of a thief's writes, below the others' watermarks. Two merges excuse each in turn. But they have room for one hint and a page has both keys, so the listing goes back to that page for ever | **Nothing.** `status` names only honest members. It takes a page with more such keys than there is room for hints, and the real room is 65,536. A page could be limited to that room, which would change the history of every seed with a small one |
 | 1310024366 | No liar. One of a saved write's three voters is cut off from the switch until just after the newcomers' wait, while voters' passes are held up. Three newcomers copy the write as undecided, and a reader waits. It is [the lost vote](bugs/switch-discards-votes.md#what-stays-open), and was not replayed | A writer, as the reader's error says |
 | 1310008795 | The liar's hollow votes keep four keys undecided, and a writer repeats them without end. A swapped-in member has room for one hint, its sessions close every second, and its watermark stays at zero. Which of those bounds holds it was not found | Declaring the liar. `status` gives `undecided`, and lists the liar among three missing members |
+
+That sweep ended with five failures in 50,000 seeds, and nine in 20,000 with `--eras`. The last five were replayed on 2f81a2d8, and not traced. In 1310035593 a reader needs a writer.
+1311012216, 1311018129, 1311018140 and 1311018601, with `--eras`, end once the liars that `status` names are declared.

@@ -6,7 +6,7 @@
 
 **The fix.** A transaction gives half of its spare keys to the spills of small heads, and leaves the other lists to later calls. A head of over 192 KiB still spills at once.
 
-**What is left.** Pages count as keys, so a transaction that keeps adding more pages than it has keys to spare is refused in the end. The reference states that limit.
+**What is left.** Pages count as keys, so a transaction that keeps adding more pages than it has keys to spare is refused in the end. A second tester pushed 500 B to each of 4,500 lists, which worked twenty times until their heads passed 32 MiB together. That is open. A refused call could spill its lists by themselves.
 
 **Test.** `one_transaction_writes_thousands_of_lists_that_are_all_due_to_spill`, which failed without the fix.
 

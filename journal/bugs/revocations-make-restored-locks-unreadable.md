@@ -13,7 +13,7 @@
 | Remember every era | 29 B for each era in a record that each transaction writes twice. A year of daily revocations would add 10 kB |
 | Remember one ballot for each recovery | A 0.5.0 client would take the dropped eras' attempts for erased, and so undo half of a committed one |
 
-**What is left.** A lock that nobody reads for eight eras *after* a restore is still lost, but the first sweep after a restore reads every key. The ballots of 0.4.1 name no recovery. So if that release restored the status records' group, and a lock then stayed unread for eight eras and under 30 days, it now reads as committed. The manual already says that a restore can leave such a transaction in part.
+**What is left.** A lock that nobody reads for eight eras *after* a restore is still lost, but the first sweep after a restore reads every key. The ballots of 0.4.1 name no recovery. So if that release restored the status records' group, and a lock then stayed unread for eight eras and under 30 days, it now reads as committed. The same goes for a salvage that 0.5.0 signed offline, which closed nothing. The manual already says that a restore can leave such a transaction in part.
 
 **Tests.** `only_a_restore_between_an_attempt_and_the_forgotten_eras_loses_track_of_it` is the model: it runs the real record through 500 random histories of revocations, copies and restores, beside the truth. It failed without the fix. The mutant is `forgotten-recovery-is-ignored`.
 `an_entry_that_was_never_added_reads_as_aborted_for_eight_eras` keeps its verdicts, and its later ballots now name the restore that erased the entry, as real ones do.
