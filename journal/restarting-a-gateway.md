@@ -59,7 +59,7 @@ redis-py's asyncio pool asks its own buffer, and not the kernel, whether a conne
 |---|---|
 | Close redis-py's connections only after a silence | A caller that never rests is then cut at 250 ms, at the same bad moment |
 | A whole error behind the reply | A caller that keeps its connection would take it for the answer to its next command |
-| A lone `-` in the same write as the reply | Chosen. Every pool of redis-py drops a connection that has stray bytes. Whoever reads on finds the close in the middle of a line |
+| A lone `-` in the same write as the reply | Chosen for redis-py from 8.2, whose pools drop a connection that has stray bytes. From [older releases](bugs/restart-fails-the-asyncio-pool.md) it hides the close. Whoever reads on finds the close in the middle of a line |
 
 That needs no cork, so it also ends the crossing on a Unix socket. Other libraries get no such byte, since none was tried with it.
 
@@ -71,7 +71,8 @@ New callers wait until the old run's last connection has ended, and their writes
 |---|---|
 | Cut every connection after half a second | It loses the outcomes of writes that 0.5.0 delivered, such as a popped job. redis-py would also send that pipeline again |
 | Cut only a peer that has taken nothing for that long | Built first. A tester's reader took 200 ms over each reply, and still failed all writes |
-| The same, but cut a pipeline of reads however it advances | Chosen. A read can be sent again |
+| The same, but cut a pipeline of reads however it advances | Built next. It [cut a steady reader of popped jobs](bugs/unread-reply-holds-up-a-restart.md) |
+| Cut only a pipeline of reads | Chosen. A read can be sent again |
 | Hand the unsent bytes and their sockets to the next run | Not built. The commands that wait for room would have to be refused at once, or run with no bound on memory. A release that does not know of them would keep the sockets open for ever |
 
 ## What is left

@@ -76,11 +76,10 @@ pub(crate) struct Shared<S> {
 }
 
 impl<S> Shared<S> {
-    /// Whether a restart should go on without a peer that has yet to take its replies, and has been `stalled` for so
-    /// long. A read can be sent again, so only the outcome of a write is worth waiting for.
-    pub(crate) fn leaves_behind(&self, has_written: bool, stalled: Duration) -> bool {
-        let waited = |since: &Instant| if has_written { stalled } else { since.elapsed() };
-        self.restart.get().is_some_and(|since| waited(since) >= PATIENCE_IN_RESTART)
+    /// Whether a restart should go on without a peer that has yet to take its replies. A read can be sent again, but
+    /// the outcome of a write is waited for as in a stop.
+    pub(crate) fn leaves_behind(&self, has_written: bool) -> bool {
+        !has_written && self.restart.get().is_some_and(|it| it.elapsed() >= PATIENCE_IN_RESTART)
     }
 }
 
@@ -93,7 +92,7 @@ pub(crate) struct Accepted {
     pub(crate) delay: Duration,
 }
 
-/// Returns whether its last pipeline had a write.
+/// Returns whether the reply to a write may be undelivered.
 pub(crate) async fn serve<S: Store>(
     mut socket: impl Transport,
     accepted: Accepted,
@@ -377,7 +376,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         if may_close && !self.session.ended && self.is_at_rest() {
             (self.session.ended, self.closing) = (true, Some(Closing::AtRest));
         }
-        if self.closing.is_some() && library.looks_for_stray_bytes() {
+        if self.closing.is_some() && self.session.release.looks_for_stray_bytes() {
             self.output.push_stray_byte();
         }
     }
@@ -554,7 +553,8 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         let had_more = std::mem::replace(&mut self.has_more, has_more);
         self.last_request = (arrival.read, plan.as_ref().is_some_and(|it| it.work.is_ok()));
         if let Some(plan) = plan {
-            self.pipeline.has_written &= !self.pipeline.is_empty() || !self.output.is_sent();
+            let is_first = self.pipeline.is_empty() && self.output.is_sent();
+            let had_written = is_first && std::mem::take(&mut self.pipeline.has_written);
             let request = Request {
                 size: size.max(std::mem::take(&mut self.consumed)),
                 room,
@@ -564,6 +564,10 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
                 insists: std::mem::take(&mut self.session.insists),
             };
             self.pipeline.push(plan, request, || self.input.received(self.sender));
+            // The kernel is asked only where a read follows a write.
+            if had_written && !self.pipeline.has_written {
+                self.pipeline.has_written = self.socket.has_undelivered();
+            }
         }
         true
     }
@@ -620,7 +624,7 @@ impl<T: Transport, S: Store> Connection<'_, T, S> {
         } else if stalled >= PATIENCE_WHILE_SCARCE && is_charged && self.shared.budget.is_scarce() {
             "memory is scarce, and the peer did not finish its request or read its replies"
         } else if self.closing.is_some()
-            && self.shared.leaves_behind(self.pipeline.has_written, stalled)
+            && self.shared.leaves_behind(self.pipeline.has_written)
             && !self.pipeline.lanes.is_running()
         {
             "the gateway is restarting, and the peer did not read its replies"

@@ -24,6 +24,34 @@ const MISTAKES: [&str; 9] = [
     "ERR NOSCORES ",
 ];
 
+/// What `CLIENT SETINFO` has told of a library's exact release.
+#[derive(Default)]
+pub(crate) struct Release {
+    /// Its forks have other names.
+    is_redis_py: bool,
+    /// The major and minor number.
+    version: Option<(u8, u8)>,
+}
+
+impl Release {
+    pub(crate) fn note_name(&mut self, name: &[u8]) {
+        self.is_redis_py = name.starts_with(b"redis-py");
+    }
+
+    pub(crate) fn note_version(&mut self, version: &[u8]) {
+        let mut numbers =
+            version.split(|it| *it == b'.').map(|it| str::from_utf8(it).ok()?.parse().ok());
+        self.version = numbers.next().flatten().zip(numbers.next().flatten());
+    }
+
+    /// Whether it takes a new connection if bytes follow the last reply. It gets those with that reply, while asyncio,
+    /// or the reader of a Unix socket, learns of a close only later. From older releases they would hide the close.
+    pub(crate) fn looks_for_stray_bytes(&self) -> bool {
+        // Any release gives 99.99.99 if it can't find its own number.
+        self.is_redis_py && self.version.is_some_and(|it| ((8, 2)..(99, 99)).contains(&it))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Library {
     /// It has one timeout for sending a pipeline, and one for reading all of the replies.
@@ -59,12 +87,6 @@ impl Library {
     /// Whether it finds out if a connection has been closed before it sends a command, as phpredis and most pools do.
     pub(crate) fn looks_before_sending(self) -> bool {
         matches!(self, Self::GoRedis | Self::RedisPy | Self::Unnamed)
-    }
-
-    /// Whether it also takes a new connection if bytes follow the last reply. It gets those with that reply, while
-    /// asyncio, or the reader of a Unix socket, learns of a close only later.
-    pub(crate) fn looks_for_stray_bytes(self) -> bool {
-        self == Self::RedisPy
     }
 
     /// Whether it gives each caller a connection, and by default sends a whole pipeline again if that is lost.

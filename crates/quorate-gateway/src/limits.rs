@@ -23,7 +23,7 @@ pub(crate) const ANONYMOUS_BYTES: usize = 16 << 10;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 /// The same pause, for a connection that holds shared memory while that is scarce.
 pub(crate) const PATIENCE_WHILE_SCARCE: Duration = Duration::from_secs(2);
-/// The same while new callers wait for a restart. Their writes are refused once they have waited for most of a timeout.
+/// How long a restart waits for the replies to reads to be taken. New callers' writes are refused after most of a timeout.
 pub(crate) const PATIENCE_IN_RESTART: Duration = Duration::from_millis(500);
 /// How long a connection's backlog may stay full, with its replies unread, before its commands are
 /// refused. It is shorter than any stock client waits to send.

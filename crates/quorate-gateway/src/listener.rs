@@ -15,7 +15,7 @@ use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf, copy, sink};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
@@ -182,19 +182,12 @@ pub(crate) async fn has_input(stream: &Stream) -> io::Result<bool> {
 /// Discards input until the peer has all that was sent, or has closed. Input that reaches a closed
 /// socket resets it, which destroys the replies that are still on their way.
 ///
-/// It leaves the rest to the kernel if it `gives_up`, which is told for how long the peer has taken nothing.
+/// It leaves the rest to the kernel if it `gives_up`.
 pub(crate) async fn await_delivery(
     stream: &mut Stream,
-    gives_up: impl Fn(Duration) -> bool,
+    gives_up: impl Fn() -> bool,
 ) -> io::Result<()> {
-    let (mut least, mut moved) = (c_int::MAX, Instant::now());
-    while let left @ 1.. = undelivered_output(stream)? {
-        if left < least {
-            (least, moved) = (left, Instant::now());
-        }
-        if gives_up(moved.elapsed()) {
-            break;
-        }
+    while has_undelivered_output(stream)? && !gives_up() {
         if let Ok(ended) = timeout(DELIVERY_CHECK, copy(stream, &mut sink())).await {
             return ended.map(drop);
         }
@@ -203,11 +196,11 @@ pub(crate) async fn await_delivery(
 }
 
 #[expect(unsafe_code, reason = "no library wraps SIOCOUTQ")]
-fn undelivered_output(stream: &Stream) -> io::Result<c_int> {
+fn has_undelivered_output(stream: &Stream) -> io::Result<bool> {
     let socket = descriptor(stream);
     // SAFETY: on a socket this request is SIOCOUTQ, which only writes one int.
     let bytes = unsafe { ioctl(socket, Getter::<{ TIOCOUTQ as Opcode }, c_int>::new()) }?;
-    Ok(bytes)
+    Ok(bytes > 0)
 }
 
 /// A connection's stream, which follows its task from thread to thread.
@@ -278,6 +271,9 @@ pub(crate) trait Transport: AsyncRead + AsyncWrite + Unpin {
     /// Whether bytes have come of which the runtime may not know yet.
     fn has_unread(&self) -> bool;
 
+    /// Whether the kernel may still hold bytes that were sent.
+    fn has_undelivered(&self) -> bool;
+
     /// While this is on, TCP holds back the end of what is written, so that a close can share its segment.
     fn cork(&self, is_on: bool);
 }
@@ -286,6 +282,10 @@ impl Transport for &mut Socket {
     fn has_unread(&self) -> bool {
         let waiting = self.stream.as_ref().map(|it| rustix::io::ioctl_fionread(descriptor(it)));
         matches!(waiting, Some(Ok(1..)))
+    }
+
+    fn has_undelivered(&self) -> bool {
+        !matches!(self.stream.as_ref().map(has_undelivered_output), Some(Ok(false)))
     }
 
     fn cork(&self, is_on: bool) {
@@ -298,6 +298,10 @@ impl Transport for &mut Socket {
 impl Transport for Box<TlsStream<&mut Socket>> {
     fn has_unread(&self) -> bool {
         self.get_ref().0.has_unread()
+    }
+
+    fn has_undelivered(&self) -> bool {
+        self.get_ref().0.has_undelivered()
     }
 
     fn cork(&self, is_on: bool) {
@@ -354,7 +358,9 @@ mod tests {
             let mut stream = listener.accept().await.unwrap();
             while rustix::io::write(descriptor(&stream), &[0; 1 << 16]).is_ok() {}
             for (patience, ends) in [(60, false), (1, true)] {
-                let delivery = await_delivery(&mut stream, |stalled| stalled.as_secs() >= patience);
+                let began = tokio::time::Instant::now();
+                let delivery =
+                    await_delivery(&mut stream, || began.elapsed().as_secs() >= patience);
                 assert_eq!(timeout(Duration::from_secs(30), delivery).await.is_ok(), ends);
             }
         }

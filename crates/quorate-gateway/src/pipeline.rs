@@ -39,7 +39,7 @@ pub(crate) struct Pipeline<S: Store> {
     pub(crate) last_try: Try,
     /// Whether its last reply is [kept back](crate::retirement::Verdict::Hold).
     pub(crate) holds_last: bool,
-    /// Whether it has had a write since it last began empty, with all replies sent.
+    /// Whether it has had a write since it last began empty, with all replies delivered.
     pub(crate) has_written: bool,
 }
 

@@ -344,6 +344,6 @@ async fn converse(
         }
         connection::serve(&mut stream, accepted, sender, shared).await?
     };
-    let gives_up = |stalled| shared.leaves_behind(has_written, stalled);
+    let gives_up = || shared.leaves_behind(has_written);
     timeout(PATIENCE, await_delivery(stream.here()?, gives_up)).await?
 }

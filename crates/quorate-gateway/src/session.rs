@@ -13,7 +13,7 @@ use crate::call::Call;
 use crate::command::{self, COMMANDS, Command, Gather, Handler, Plan, Work, check_keys, is};
 use crate::describe::REDIS_VERSION;
 use crate::guesses::{Guess, Source};
-use crate::library::{Library, UNSUPPORTED};
+use crate::library::{Library, Release, UNSUPPORTED};
 use crate::listing::Listings;
 use crate::lost_read::LostRead;
 use crate::metrics::Metrics;
@@ -74,6 +74,7 @@ pub(crate) struct Session {
     pub(crate) authenticated: bool,
     pub(crate) protocol: Protocol,
     pub(crate) library: Library,
+    pub(crate) release: Release,
     /// Set once no further request may be read.
     pub(crate) ended: bool,
 }
@@ -110,6 +111,7 @@ impl Session {
             pop: None,
             protocol: Protocol::default(),
             library: Library::default(),
+            release: Release::default(),
             ended: false,
         }
     }
@@ -213,11 +215,15 @@ impl Session {
                 self.ended |= is(word, "reply") && !is(mode, "on");
                 self.wants_tracking |= is(word, "tracking") && !is(mode, "off");
                 // Libraries ignore a refusal of their name, and behave no differently after it.
-                if let [_, _, name] = arguments
+                if let [_, _, value] = arguments
                     && is(word, "setinfo")
-                    && is(mode, "lib-name")
                 {
-                    self.library = Library::named(name);
+                    if is(mode, "lib-name") {
+                        self.library = Library::named(value);
+                        self.release.note_name(value);
+                    } else if is(mode, "lib-ver") {
+                        self.release.note_version(value);
+                    }
                 }
             }
             _ => {}

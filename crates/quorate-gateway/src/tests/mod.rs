@@ -618,5 +618,9 @@ impl crate::listener::Transport for DuplexStream {
         false
     }
 
+    fn has_undelivered(&self) -> bool {
+        false
+    }
+
     fn cork(&self, _: bool) {}
 }

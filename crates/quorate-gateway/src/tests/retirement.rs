@@ -126,7 +126,7 @@ async fn redis_py_is_not_cut_off_while_it_sends() {
         peer.send("INCR payee\n").await;
         sleep(DEFAULT_TIMEOUT / 3).await;
     }
-    assert_eq!(peer.replies_until_closed().await, REFUSED.repeat(100) + "-");
+    assert_eq!(peer.replies_until_closed().await, REFUSED.repeat(100));
 }
 
 #[tokio::test(start_paused = true)]
