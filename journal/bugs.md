@@ -41,7 +41,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
 | K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
 | Slow shared connections | A connection fails some payments if each takes over half of the timeout. [Changes of the map](switching-under-load.md) no longer showed that, but still more than double the p99 | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
-| A gateway's restart | A command that crosses its connection's close fails without having run, unless its library looks before it sends. Under asyncio or on a Unix socket, only redis-py from 8.2 is sure to look in time. The old run also waits for a slow command, or for a writer that is slow to read, and accepts nobody meanwhile | [restarting-a-gateway](restarting-a-gateway.md#what-is-left) |
+| A gateway's restart | A command that crosses its connection's close fails without having run, unless its library looks before it sends. Under asyncio or on a Unix socket, only redis-py from 8.2 looks in time, and on crowded cores even its call can cross. The old run also waits for a slow command, or for a writer that is slow to read, and accepts nobody meanwhile | [restarting-a-gateway](restarting-a-gateway.md#what-is-left) |
 | Bulk writes through two gateways | With ordered pipelines, 8,192 callers, 200,000 keys and a round trip of 30 ms, on cores that other work shared. At f = 1, starts of 10 s failed in 2 of 6 with 0.5.0, and in 6 of 8 after the deadlock's fix. One late wave now also closes its connection, which fails all 4,096 `SET`s on it. The waves that were late have not been traced again | [large-attempts](large-attempts.md#what-still-fails), [transaction-waits-for-its-own-limits](bugs/transaction-waits-for-its-own-limits.md) |
 | Busy backups | On 48 groups at 40,000 writes a second, `backup --follow` missed every hold. Its holds are now longer and its main thread works half as much, which has not been tried at that size. No hold helps a backup that reads no faster than others write. A member that lags for over 35 s beside f liars makes a first step copy its whole group | [speed of backups](speed-of-backups.md#steps-on-many-groups). [Holds and pace](holds-and-pace.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | [crowds](crowds.md) |

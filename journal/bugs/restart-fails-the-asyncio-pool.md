@@ -15,3 +15,5 @@
 **Cost.** None on the data path. A hand-written client that gives redis-py's name must not take a line with no end for a reply.
 
 **The first fix made older releases worse.** It sent the byte to all that gave the name of redis-py or valkey-py, and only 8.2.1 had been tried. A tester, a model, found that most others then never see the close. Their asyncio pools ask `at_eof()`, which is false while a byte is buffered, and the blocking pools of 7.4 to 8.1 ignore pending data under RESP3. Of 100 closes, 77 to 100 failed a call, where at most 8 had. Now the byte goes only to redis-py whose `LIB-VER` is 8.2 or later, and not to 99.99.99, which any release gives if it can't find its number. The others get the close of 0.5.0, and keep this bug. The test above has the releases, and so has `a_stray_byte_hides_a_close_from_older_libraries.py`.
+
+**What is left.** With twelve clusters on four busy cores, the asyncio pool of 8.2.1 lost a call within 40 restarts in 4 runs of 6, and in 6 of 6 before the byte was limited. The cause was not traced. The closes by the clock, at 100 and 250 ms, are the likely one.
