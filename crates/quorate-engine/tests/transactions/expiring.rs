@@ -2,6 +2,9 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use quorate_engine::composite::{Committed, Declared, Keep, PATIENCE, Spawned, Spawner};
 use quorate_engine::envelope::{Content, Space};
@@ -205,4 +208,31 @@ fn a_renewal_does_not_share_the_lead_of_a_transaction_that_was_overtaken() {
         assert!(is_in_time || rounds < 12);
         world.wait(other).unwrap();
     }
+}
+
+/// Each wave counts 40 of 200 rate limits, so some of its keys are always about to expire.
+#[test]
+fn waves_that_write_keys_which_keep_expiring_are_overtaken_only_once() {
+    let (mut world, client, limits) = expiring(200, 10 * MILLISECOND);
+    let (client, most) =
+        (client.divisible(true).of_separate_keys(true), Arc::new(AtomicU32::new(0)));
+    let waits = world.load(200, |world, round| {
+        let keys = limits.iter().skip(round as usize % 7).step_by(3 + round as usize % 3).take(40);
+        let (now, most, mut runs) = (world.time, most.clone(), 0);
+        let count = move |all: &mut [Option<Content>]| {
+            runs += 1;
+            most.fetch_max(runs, Relaxed);
+            for (limit, place) in all.iter_mut().zip(0..) {
+                let deadline = now + 2 * SECOND + place * 23 * MILLISECOND;
+                let old = limit.take().and_then(|it| it.deadline);
+                *limit = Some(Content {
+                    deadline: old.or(Some(deadline)),
+                    ..Content::string(vec![round as u8])
+                });
+            }
+        };
+        vec![client.transact_declared(world.deadline(), keys.cloned().collect(), count)]
+    });
+    let (runs, slowest) = (most.load(Relaxed), waits[199]);
+    assert!(runs <= 2 && slowest <= 30, "{runs} runs, and {slowest} rounds");
 }

@@ -120,17 +120,22 @@ impl Owner {
 
     /// The latest deadline by which a member that has been `overdue` so often would not have locked its key.
     fn too_soon(&self, overdue: u32) -> Micros {
-        let taken = self.time_taken();
-        self.deadlines.later + taken.min(self.round()) + taken * Micros::from(overdue)
+        let (taken, round) = (self.time_taken(), self.round());
+        self.deadlines.later + taken.min(round) + taken.max(3 * round) * Micros::from(overdue)
     }
 
     /// The first deadline `until` then that the attempt must precede, so that a member can renew a value in time.
     fn first_renewal(&self, until: Micros) -> Option<Micros> {
-        let keys = self.keys();
+        let (keys, most) = (self.keys(), self.most(|it| it.overdue));
         let first = |member: &Member| {
-            let in_time = self.too_soon(member.seniority.overdue) + 1..=until;
+            let written = || member.claims.iter().filter(|it| it.may_write);
+            let mut deadlines = written().filter_map(|it| keys[&it.id].deadline());
+            let has_several = deadlines.next().is_some_and(|one| deadlines.any(|it| it != one));
+            // Newcomers with many deadlines always have a near one, and would leave no retry any time to lock.
+            let overdue = if has_several { most } else { member.seniority.overdue };
+            let in_time = self.too_soon(overdue) + 1..=until;
             let due = |it: &Claim| keys[&it.id].deadline().filter(|it| in_time.contains(it));
-            let renewed = member.claims.iter().filter(|it| it.may_write).filter_map(due).min()?;
+            let renewed = written().filter_map(due).min()?;
             // A key that stays unlocked can't be taken for absent, and another try would be too late.
             let unlocked = member.claims.iter().filter(|it| !keys[&it.id].locks);
             unlocked.filter_map(due).chain([renewed]).min()
