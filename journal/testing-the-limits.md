@@ -22,7 +22,7 @@ Each had about half an hour. **Eight of their first eleven finds were regression
 | The store and the tools, on dd628905 | A resumed overwrite wrote its lists again | A killed `reopen` was not recorded |
 | The engine and homes, on 2f81a2d8 | Pipelines that write keys which expire failed ten times as often. [A script stayed out of waves](bugs/slow-flag-outlives-its-run.md), and [`PTTL` passed a lifetime](bugs/pttl-passes-its-lifetime.md) | |
 
-No tester has tried the fixes of these finds.
+The scouts were [taken out again](scouting-scripts.md), which reopens two bugs of scripts, and [wide pushes](bugs/lists-that-spill-together-pass-the-limit.md) stay open. No tester has tried the fixes of the other finds.
 
 ## What the fixes cost together
 

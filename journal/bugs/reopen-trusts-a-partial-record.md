@@ -32,7 +32,7 @@ The record now also goes beside the link that is named, if that can be written, 
 
 **An interrupted `revoke`.** The same tester ended one with Ctrl-C while it waited for a silent server. The servers then had a charter that the record lacked, so after a restore `reopen` called the only record out of date, and needed `--keep`.
 The record was written at the end of each step. It is now written as soon as the rotator has a charter, before any server gets that, in every command. That costs an fsync for each charter. The test is `a_revocation_that_is_killed_leaves_its_record_up_to_date`.
-A later tester killed `reopen --keep` just after it had taken effect. That charter was recorded only once the namespace had been found open, so a second restore let a thief back in. Every charter that a rotator signs is now recorded once its copies have agreed on it, which `a_reopening_is_recorded_before_it_takes_effect` shows.
+A later tester killed `reopen --keep` just after it had taken effect. That charter was recorded only once the namespace had been found open, so a second restore let a thief back in. Every charter that a rotator signs is now recorded once its copies have agreed on it, which `a_reopening_is_recorded_before_it_takes_effect` shows. It failed without the fix. The tester's script failed its own set-up when it was rerun.
 To have `has_missed_a_charter` excuse the revocations that `OWNER_FILE.issued` lists as begun was the other option. It would have trusted a copy whose revocation another copy had finished.
 
 **The tests** are in `rotation::records`. Each failed with the program of 0.5.0. The mutants are `closed-charter-is-recorded` and `reopening-asks-no-server`.

@@ -8,4 +8,4 @@
 
 **The fix.** The gateway forgets that a script was slow when it sends that home, which has its own flag. So a script that stays slow can join waves there, as one always could whose first run was at a home.
 
-**Test.** `a_script_with_a_hot_key_goes_home_although_its_last_run_was_slow` has one more assertion. Only the tester's script was seen to fail without the fix.
+**Test.** `a_script_with_a_hot_key_goes_home_although_its_last_run_was_slow` has one more assertion, which failed without the fix.
