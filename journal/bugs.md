@@ -73,6 +73,7 @@ Independent testers, all models, showed these on the release's programs. The cau
 | Restores in little room | The pages of a deleted list leave records for a grace, and the restored ones have other names | [overwriting-in-little-room](overwriting-in-little-room.md) |
 | Large overwrites | By reading, an intent holds both values and is written on the overdraft, while a transaction's limit counts only growth. So in a full namespace about ten overwrites of 3 MB spend the overdraft, and 14 of 26 small `MSET`s were refused. 0.5.0 refused the large ones instead | Nothing. A full group could limit what a client's intents add |
 | Wide pushes | A transaction has too few keys to spare for the pages of thousands of lists, so their heads grow past 32 MiB together | [lists-that-spill-together-pass-the-limit](bugs/lists-that-spill-together-pass-the-limit.md) |
+| Dense deadlines | A transaction that writes values with different deadlines shares the lead of an overtaken one, and one with dozens of them is overtaken again and again on a busy machine. **They have no test** | [renewal-shares-a-lead](bugs/renewal-shares-a-lead.md) |
 | Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
 | Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as one that is 16 keys behind it. | [given-up-writes](given-up-writes.md#carrying) |
 | Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [given-up-writes](given-up-writes.md#carrying) |
