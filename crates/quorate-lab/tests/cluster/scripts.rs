@@ -259,7 +259,7 @@ fn a_pipelines_scripts_on_one_key_share_their_writes_and_not_their_failures() {
     let (mut cluster, address) = patient();
     let mut connection = connect(address).unwrap();
     let source = "local n = redis.call('INCR', KEYS[1]) for i = 2, #KEYS do redis.call('INCR', KEYS[i]) end \
-                  if ARGV[1] == '1' then loadstring() end return n";
+                  if ARGV[1] == '1' then redis.call('PUBLISH', 'news', n) end return n";
     eval(source, &["first"]).exec(&mut connection).unwrap();
     let mut received = || {
         let statuses = cluster.statuses(PATIENCE).into_values();
