@@ -122,3 +122,15 @@ like a loss, so the two later builds then ran against each other, four turns eac
 | Wallet, library, 60,000 a second | 10,585; 10,088; 10,056; 10,264 | 10,339; 10,438; 10,819; 10,424 |
 
 On the wallet mix the library is level, so the two ratios differ by noise. Uniform keys gained 14%. The gateways were 2 to 7% dearer in every turn.
+
+## During the work on 0.5.1
+
+The same again, with 28925e03 and its default settings, on 200,000 keys and for 5 s a run. No run was dropped, and none had an error or a wrong answer. The cores waited about 1 s at most for the host's.
+
+| Operations a CPU-second | `baseline` | 28925e03 | Ratio of the medians |
+|---|---|---|---|
+| Wallet, library | 5,559; 5,487; 5,640 | 28,350; 32,151; 33,743 | 5.8 |
+| Wallet, gateways | 5,363; 5,513; 5,021 | 12,811; 15,408; 13,213 | 2.5 |
+| Uniform puts, library | 1,635; 1,777; 1,698 | 11,003; 11,395; 11,585 | 6.7 |
+
+Through the gateways the rate is only 1.16 times as high, at 46,811 a second against 40,416. Those now keep each connection's commands in order, which `baseline` did not, and this load has only 2,048 calls in flight.

@@ -45,3 +45,19 @@ CORES=0-7 ORDERED=1 KEYS=200000 SETTLE=3 DURATION=5 \
 | Payment | 923; 1,080; 853 | 1,065; 1,064; 857 | 1.15 |
 
 The cores waited 10 s for their host in the third run of 2f81a2d8, which has its lowest figures, and under 1 s in the others. Each pair of ranges overlaps, so this shows neither a gain nor a loss, and it could hide one of a tenth.
+
+## The stages of the promises
+
+These ran beside the whole test suite or several builds, while the host took up to 55% of the machine. No stage found a loss or a wrong answer, but the whole of tests/promises/run has not passed.
+
+| Stage | Result |
+|---|---|
+| `drops`, on 299043c9 | Passed |
+| `damage`, `unknown-outcomes`, `abandoned-updates` and `deep-pipelines`, on 2f81a2d8 | Passed |
+| `hot-keys`, `any-command` and `pipelines`, on 28925e03 | Passed |
+| `quotas` | Failed twice with "the quota is open". It fills the namespace for a fixed time, and had stored only 767 keys in the first run. 0.5.0 failed two of two runs in that way, with 781 and 786 keys, and four runs with 788 or more passed. So the stage should fill until the quota refuses |
+| `storm` and `power-cuts` | Ran out of their 90 s. In `storm` a rotation was at 77%, and gained a point each second. `power-cuts` was not traced, and the disk was nearly full in one of its two runs |
+
+## A test whose trigger changed
+
+`a_pipelines_scripts_on_one_key_share_their_writes_and_not_their_failures` had one script fail by calling `loadstring`. Such a script could read any key, so its failure now holds back the writes behind it. The script calls `PUBLISH` instead, and the verdict is the same. No second reader has seen that.
